@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.quire</groupId>
+    <artifactId>quire</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>quire-system-tests</artifactId>
+  <description>Real clients against real node processes.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.quire</groupId>
+      <artifactId>quire-cli</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
