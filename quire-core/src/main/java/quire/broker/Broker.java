@@ -1,0 +1,65 @@
+package quire.broker;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.ClusterState;
+import quire.model.Topic;
+
+/** What a node offers its front end. Any thread may call it, and no call blocks. Results arrive on other threads. */
+public interface Broker {
+    int nodeId();
+
+    Standing standing();
+
+    /** This node's copy. It can lag, so call {@link #sync} before telling anyone that a topic doesn't exist. */
+    ClusterState cluster();
+
+    /** The node that last acted as the controller, or {@link JournalRow#NOBODY}. */
+    int controllerId();
+
+    /** Null unless this node leads the journal and has committed the start of its epoch. */
+    @Nullable
+    LedJournal led(int journal);
+
+    /**
+     * Appends a batch that the caller has validated, and hands over the array. Calls from one thread keep their order
+     * within a partition. {@code done} is called exactly once, on the engine thread, within a few seconds even if the
+     * journal stalls; it must be quick. The caller bounds how many bytes are outstanding.
+     *
+     * @param expectedOffset refuses the batch unless it would get this base offset; or {@link #ANY_OFFSET}
+     */
+    void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done);
+
+    long ANY_OFFSET = -1;
+
+    /** Gives one result for each command, once {@link #cluster} shows their effect. Never fails. */
+    CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis);
+
+    /** True once {@link #cluster} has all that was committed before the call; false if no controller said so in time. */
+    CompletableFuture<Boolean> sync();
+
+    /** An id that no other producer has had, or empty if no controller answered in time. */
+    CompletableFuture<OptionalLong> newProducerId();
+
+    /** The listener hears only of what happens from now on. */
+    void listen(Listener listener);
+
+    /** Called on the engine thread, so each method must be quick and must not block. */
+    interface Listener {
+        /** A partition of a journal led here has new committed messages. */
+        default void committed(long partitionId) {}
+
+        /** {@link #led} now gives something else for this journal. */
+        default void leadershipChanged(int journal) {}
+
+        /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
+        default void topicChanged(@Nullable Topic before, @Nullable Topic after) {}
+
+        default void standingChanged(Standing standing) {}
+    }
+}

@@ -1,0 +1,56 @@
+package quire.broker;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.model.CommittedBatch;
+import quire.model.Topic;
+import quire.storage.BatchInfo;
+
+/**
+ * A journal while this node leads it in one epoch. Any thread may call it, and no call blocks.
+ *
+ * <p>Whatever it shows is committed, so is safe to serve even if this node has been deposed without knowing. But it may
+ * then be behind: {@link #confirm} must come before any answer that says where a partition ends or starts.
+ */
+public interface LedJournal {
+    int epoch();
+
+    long startOffset(long partitionId);
+
+    /** The partition's high watermark. */
+    long nextOffset(long partitionId);
+
+    long retainedBytes(long partitionId);
+
+    /**
+     * True if this node still led the journal at some time after the call; what is read afterwards then includes all
+     * that was acknowledged before the call. False, within a few seconds, if that can't be shown. All who wait share one
+     * round trip to the followers.
+     */
+    CompletableFuture<Boolean> confirm();
+
+    /**
+     * Whole batches from memory, beginning with the one that holds the offset, even if it exceeds {@code maxBytes}.
+     *
+     * @param allocator gives a buffer with room for the bytes asked for; called at most once
+     * @return that buffer, flipped, or null if {@link #read} is needed
+     */
+    @Nullable
+    ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
+
+    /**
+     * The same from disk, on the reader threads, which tenants share fairly. Empty if the offset isn't retained. Fails
+     * if the data is damaged here; it is being mended, so the client should retry.
+     */
+    CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes);
+
+    /** The first batch that ends after {@code offset} and has a timestamp of at least this. May fail like a read. */
+    CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, int partition, long offset, long timestamp);
+
+    /** Moves the partition's start up to an offset, which is at most its next offset. Completes once that commits. */
+    CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset);
+}

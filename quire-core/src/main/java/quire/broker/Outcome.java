@@ -1,0 +1,20 @@
+package quire.broker;
+
+/** How a request to a journal ended. */
+public enum Outcome {
+    OK,
+    /** This node doesn't lead the journal, or has stopped leading it. A batch may have been appended all the same. */
+    NOT_LEADER,
+    /** The journal can't commit just now. Nothing was appended. */
+    UNAVAILABLE,
+    /** Appended, but not committed in time. It may still commit. */
+    TIMED_OUT,
+    /** A disk is nearly full. Nothing was appended; worth retrying. */
+    DISK_FULL,
+    /** The topic has been deleted. Nothing was appended. */
+    DELETED,
+    OUT_OF_ORDER_SEQUENCE,
+    STALE_PRODUCER_EPOCH,
+    /** The partition doesn't end at the expected offset. Nothing was appended. */
+    UNEXPECTED_OFFSET
+}

@@ -1,0 +1,75 @@
+package quire.model;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Reads the header of one Kafka record batch (magic 2), which is all that the core needs of it. Big-endian.
+ *
+ * <pre>
+ * byte size field
+ *    0    8 baseOffset       set by the leader
+ *    8    4 length           of what follows
+ *   12    4 leaderEpoch      set by the leader
+ *   16    1 magic
+ *   17    4 checksum         CRC32C from byte 21 on, so the leader's fields don't disturb it
+ *   21    2 attributes
+ *   23    4 lastOffsetDelta
+ *   27    8 baseTimestamp
+ *   35    8 maxTimestamp
+ *   43    8 producerId       -1 unless the producer is idempotent
+ *   51    2 producerEpoch
+ *   53    4 baseSequence
+ *   57    4 recordCount
+ * </pre>
+ */
+public final class Batches {
+    public static final int HEADER_BYTES = 61;
+    /** One MiB of records, with room for their framing. */
+    public static final int MAX_BYTES = (1 << 20) + 1024;
+
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+
+    private Batches() {}
+
+    public static long baseOffset(byte[] batch) {
+        return (long) LONG.get(batch, 0);
+    }
+
+    public static int recordCount(byte[] batch) {
+        return (int) INT.get(batch, 23) + 1;
+    }
+
+    public static long maxTimestamp(byte[] batch) {
+        return (long) LONG.get(batch, 35);
+    }
+
+    public static long producerId(byte[] batch) {
+        return (long) LONG.get(batch, 43);
+    }
+
+    public static short producerEpoch(byte[] batch) {
+        return (short) SHORT.get(batch, 51);
+    }
+
+    public static int baseSequence(byte[] batch) {
+        return (int) INT.get(batch, 53);
+    }
+
+    public static void stamp(byte[] batch, long baseOffset, int leaderEpoch) {
+        LONG.set(batch, 0, baseOffset);
+        INT.set(batch, 12, leaderEpoch);
+    }
+
+    /** Reads a batch that {@link ByteWriter#bytes} wrote. */
+    public static byte[] read(ByteReader in) {
+        byte[] batch = in.bytes();
+        if (batch.length < HEADER_BYTES) {
+            throw new MalformedException("a record batch of " + batch.length + " bytes is shorter than its header");
+        }
+        return batch;
+    }
+}

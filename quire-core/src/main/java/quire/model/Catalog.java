@@ -1,0 +1,127 @@
+package quire.model;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The large half of the cluster's metadata, which never changes at failover. One thread writes; any may read. */
+public final class Catalog {
+    private static final int DELETED_NAMES_KEPT = 10_000;
+
+    private final Map<String, Topic> byName = new ConcurrentHashMap<>();
+    private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
+    private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
+    private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
+    private volatile long nextTopicNumber = 1;
+    private volatile int partitionCount;
+
+    public @Nullable Topic topic(String name) {
+        return byName.get(name);
+    }
+
+    public @Nullable Topic topic(long number) {
+        return byNumber.get(number);
+    }
+
+    public @Nullable Topic topic(UUID id) {
+        Topic topic = byNumber.get(id.getLeastSignificantBits());
+        return topic != null && topic.id().equals(id) ? topic : null;
+    }
+
+    /** A live view, in no particular order. */
+    public Collection<Topic> topics() {
+        return Collections.unmodifiableCollection(byNumber.values());
+    }
+
+    /** True only if this copy has seen the topic's deletion; mere absence from a stale copy is not enough. */
+    public boolean isDeleted(long topicNumber) {
+        return topicNumber < nextTopicNumber && !byNumber.containsKey(topicNumber);
+    }
+
+    public long nextTopicNumber() {
+        return nextTopicNumber;
+    }
+
+    public int partitionCount() {
+        return partitionCount;
+    }
+
+    public int partitionsIn(int journal) {
+        return partitionsByJournal.getOrDefault(journal, 0);
+    }
+
+    /** For the writing thread only. May be true by chance. */
+    public boolean wasRecentlyDeleted(String name) {
+        return deletedNameHashes.contains(name.hashCode());
+    }
+
+    /** Returns the topic that it replaces. */
+    @Nullable
+    Topic put(Topic topic) {
+        Topic before = byNumber.put(topic.number(), topic);
+        byName.put(topic.name(), topic);
+        nextTopicNumber = Math.max(nextTopicNumber, topic.number() + 1);
+        countPartitions(topic, before == null ? 0 : before.partitionCount(), 1);
+        return before;
+    }
+
+    @Nullable
+    Topic remove(long number) {
+        Topic topic = byNumber.remove(number);
+        if (topic != null) {
+            byName.remove(topic.name(), topic);
+            countPartitions(topic, 0, -1);
+            deletedNameHashes.addLast(topic.name().hashCode());
+            if (deletedNameHashes.size() > DELETED_NAMES_KEPT) {
+                deletedNameHashes.removeFirst();
+            }
+        }
+        return topic;
+    }
+
+    private void countPartitions(Topic topic, int fromIndex, int sign) {
+        for (int index = fromIndex; index < topic.partitionCount(); index++) {
+            partitionsByJournal.merge(topic.journalOf(index), sign, Integer::sum);
+        }
+        partitionCount += sign * (topic.partitionCount() - fromIndex);
+    }
+
+    void write(ByteWriter out) {
+        out.int64(nextTopicNumber)
+                .list(byNumber.values(), Topic::write)
+                .list(deletedNameHashes, (hash, o) -> o.int32(hash));
+    }
+
+    /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
+    void advanceTo(ByteReader in, ClusterState.Observer observer) {
+        long next = in.int64();
+        List<Topic> topics = in.list(Topic::read);
+        Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
+        for (Topic topic : List.copyOf(byNumber.values())) {
+            if (!kept.contains(topic.number())) {
+                observer.topicChanged(remove(topic.number()), null);
+            }
+        }
+        // In order, because a reader takes a missing topic with a lower number than a present one to be deleted.
+        for (Topic topic :
+                topics.stream().sorted(Comparator.comparingLong(Topic::number)).toList()) {
+            Topic known = byNumber.get(topic.number());
+            if (known == null
+                    || known.partitionCount() != topic.partitionCount()
+                    || !known.settings().equals(topic.settings())) {
+                observer.topicChanged(put(topic), topic);
+            }
+        }
+        nextTopicNumber = next;
+        deletedNameHashes.clear();
+        deletedNameHashes.addAll(in.list(ByteReader::int32));
+    }
+}

@@ -1,0 +1,44 @@
+package quire.model;
+
+/** One row of metadata, as the controller changes it. */
+public sealed interface Change {
+    record Founded(long clusterId) implements Change {}
+
+    record PutNode(NodeInfo node) implements Change {}
+
+    record RemoveNode(int node) implements Change {}
+
+    record PutJournal(JournalRow row) implements Change {}
+
+    record PutTopic(Topic topic) implements Change {}
+
+    record RemoveTopic(long number) implements Change {}
+
+    record ReserveProducerIds(long nextProducerId) implements Change {}
+
+    static void write(Change change, ByteWriter out) {
+        switch (change) {
+            case Founded(long clusterId) -> out.int8(0).int64(clusterId);
+            case PutNode(NodeInfo node) -> node.write(out.int8(1));
+            case RemoveNode(int node) -> out.int8(2).int32(node);
+            case PutJournal(JournalRow row) -> row.write(out.int8(3));
+            case PutTopic(Topic topic) -> topic.write(out.int8(4));
+            case RemoveTopic(long number) -> out.int8(5).int64(number);
+            case ReserveProducerIds(long next) -> out.int8(6).int64(next);
+        }
+    }
+
+    static Change read(ByteReader in) {
+        int tag = in.int8();
+        return switch (tag) {
+            case 0 -> new Founded(in.int64());
+            case 1 -> new PutNode(NodeInfo.read(in));
+            case 2 -> new RemoveNode(in.int32());
+            case 3 -> new PutJournal(JournalRow.read(in));
+            case 4 -> new PutTopic(Topic.read(in));
+            case 5 -> new RemoveTopic(in.int64());
+            case 6 -> new ReserveProducerIds(in.int64());
+            default -> throw new MalformedException("unknown kind of metadata change " + tag);
+        };
+    }
+}

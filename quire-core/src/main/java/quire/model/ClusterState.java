@@ -1,0 +1,110 @@
+package quire.model;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A copy of all that the controller has committed. One thread advances it; any may read it. */
+public final class ClusterState {
+    private static final int FORMAT = 1;
+
+    private final Catalog catalog = new Catalog();
+    private volatile Topology topology = Topology.EMPTY;
+    private volatile long clusterId;
+    private volatile long version;
+    private long nextProducerId;
+
+    /** Hears of each topic as it changes. */
+    public interface Observer {
+        Observer NONE = (_, _) -> {};
+
+        /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
+        void topicChanged(@Nullable Topic before, @Nullable Topic after);
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    /** Has the journals of every topic that was read from the catalog before this call. */
+    public Topology topology() {
+        return topology;
+    }
+
+    /** 0 until the cluster is founded. */
+    public long clusterId() {
+        return clusterId;
+    }
+
+    public long version() {
+        return version;
+    }
+
+    public long nextProducerId() {
+        return nextProducerId;
+    }
+
+    /** Returns false, and does nothing, unless the changes were decided on exactly this version. */
+    public boolean apply(ChangeSet set, Observer observer) {
+        if (set.version() != version + 1) {
+            return false;
+        }
+        applyToTopology(set.changes());
+        for (Change change : set.changes()) {
+            switch (change) {
+                case Change.Founded(long id) -> clusterId = id;
+                case Change.PutTopic(Topic topic) -> observer.topicChanged(catalog.put(topic), topic);
+                case Change.RemoveTopic(long number) -> observer.topicChanged(catalog.remove(number), null);
+                case Change.ReserveProducerIds(long next) -> nextProducerId = next;
+                default -> {}
+            }
+        }
+        version = set.version();
+        return true;
+    }
+
+    private void applyToTopology(List<Change> changes) {
+        var nodes = new TreeMap<>(topology.nodes());
+        var journals = new ArrayList<>(topology.journals());
+        for (Change change : changes) {
+            switch (change) {
+                case Change.PutNode(NodeInfo node) -> nodes.put(node.id(), node);
+                case Change.RemoveNode(int node) -> nodes.remove(node);
+                case Change.PutJournal(JournalRow row) when row.id() == journals.size() -> journals.add(row);
+                case Change.PutJournal(JournalRow row) -> journals.set(row.id(), row);
+                default -> {}
+            }
+        }
+        topology = new Topology(Collections.unmodifiableSortedMap(nodes), List.copyOf(journals));
+    }
+
+    public byte[] snapshot() {
+        ByteWriter out =
+                new ByteWriter().int8(FORMAT).int64(version).int64(clusterId).int64(nextProducerId);
+        out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
+        catalog.write(out);
+        return out.toArray();
+    }
+
+    /** Jumps ahead to a snapshot. Returns false, and does nothing, if it is no newer than this state. */
+    public boolean advanceTo(byte[] snapshot, Observer observer) {
+        ByteReader in = new ByteReader(snapshot);
+        if (in.int8() != FORMAT) {
+            throw new MalformedException("this metadata snapshot was written by a newer version of Quire");
+        }
+        long newVersion = in.int64();
+        if (newVersion <= version) {
+            return false;
+        }
+        clusterId = in.int64();
+        nextProducerId = in.int64();
+        var nodes = new TreeMap<Integer, NodeInfo>();
+        in.list(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
+        topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.list(JournalRow::read));
+        catalog.advanceTo(in, observer);
+        version = newVersion;
+        return true;
+    }
+}

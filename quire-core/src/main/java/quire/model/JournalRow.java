@@ -1,0 +1,81 @@
+package quire.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The controller's row for a journal.
+ *
+ * @param version rises with every change, for compare-and-set
+ * @param epoch rises whenever the leader changes; it is also the leader epoch that clients see
+ * @param leader a node in {@code inSync}, or {@link #NOBODY}
+ * @param replicas three nodes, or four while one takes over from {@code leaving}
+ * @param inSync at least two members, each of which has flushed everything committed. Some may have stopped since.
+ * @param leaving the replica that is dropped once its successor is in sync, or {@link #NOBODY}
+ * @param lossEpoch the epoch in which an operator last accepted loss, or 0. Older logs may disagree with today's.
+ */
+public record JournalRow(
+        int id,
+        int version,
+        int epoch,
+        int leader,
+        List<Integer> replicas,
+        List<Member> inSync,
+        int leaving,
+        int lossEpoch) {
+    public static final int NOBODY = -1;
+    public static final int COPIES = 3;
+    public static final int MIN_COPIES = 2;
+
+    public boolean hasLeader() {
+        return leader != NOBODY;
+    }
+
+    public boolean isLedBy(Member member) {
+        return leader == member.node() && inSync.contains(member);
+    }
+
+    /** The in-sync member on a node, whichever incarnation that is. */
+    public @Nullable Member memberOn(int node) {
+        for (Member member : inSync) {
+            if (member.node() == node) {
+                return member;
+            }
+        }
+        return null;
+    }
+
+    public JournalRow withLeader(int newLeader) {
+        return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch);
+    }
+
+    public JournalRow withInSync(List<Member> members) {
+        return new JournalRow(id, version + 1, epoch, leader, replicas, List.copyOf(members), leaving, lossEpoch);
+    }
+
+    public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
+        return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch);
+    }
+
+    public JournalRow withLossAccepted() {
+        return new JournalRow(id, version + 1, epoch, leader, replicas, inSync, leaving, epoch);
+    }
+
+    public void write(ByteWriter out) {
+        out.int32(id).int32(version).int32(epoch).int32(leader);
+        out.list(replicas, (node, o) -> o.int32(node)).list(inSync, Member::write);
+        out.int32(leaving).int32(lossEpoch);
+    }
+
+    public static JournalRow read(ByteReader in) {
+        return new JournalRow(
+                in.int32(),
+                in.int32(),
+                in.int32(),
+                in.int32(),
+                in.list(ByteReader::int32),
+                in.list(Member::read),
+                in.int32(),
+                in.int32());
+    }
+}

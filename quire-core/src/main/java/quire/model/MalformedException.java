@@ -1,0 +1,8 @@
+package quire.model;
+
+/** Bytes from a disk or a peer are not what their format allows. */
+public final class MalformedException extends RuntimeException {
+    public MalformedException(String message) {
+        super(message);
+    }
+}

@@ -1,0 +1,17 @@
+package quire.model;
+
+/**
+ * One run of one node. Only the named incarnation may lead, acknowledge or confirm leadership.
+ *
+ * @param incarnation random for each start, and never read from disk, because a disk may be an older copy of itself
+ * @param disk changes whenever the node knows that its disk was empty or lost something
+ */
+public record Member(int node, long incarnation, long disk) {
+    public void write(ByteWriter out) {
+        out.int32(node).int64(incarnation).int64(disk);
+    }
+
+    public static Member read(ByteReader in) {
+        return new Member(in.int32(), in.int64(), in.int64());
+    }
+}

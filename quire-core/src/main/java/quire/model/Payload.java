@@ -1,0 +1,69 @@
+package quire.model;
+
+import java.util.List;
+
+/** What a journal entry says. */
+public sealed interface Payload {
+    /** A client's record batch as received, but for its base offset and leader epoch. Never modified once appended. */
+    record Batch(long partitionId, byte[] bytes) implements Payload {}
+
+    /** A new leader's first entry. Once it commits, so has everything before it. */
+    record EpochStart() implements Payload {}
+
+    record Trims(List<Trim> trims) implements Payload {}
+
+    record DeletePartitions(List<Long> partitionIds) implements Payload {}
+
+    /** Forgets the producers whose last batch in a partition lies before this journal position. */
+    record ExpireProducers(long beforePosition) implements Payload {}
+
+    /**
+     * Moves a partition's start forward.
+     *
+     * @param bytesBefore all the bytes that the partition ever held before the batch with the new start offset
+     * @param oldestMillis the journal time of that batch
+     */
+    record Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis) {}
+
+    /** Roughly the encoded size, for windows and budgets. */
+    default int sizeBytes() {
+        return 32
+                + switch (this) {
+                    case Batch batch -> batch.bytes().length;
+                    case Trims trims -> 32 * trims.trims().size();
+                    case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
+                    case EpochStart _, ExpireProducers _ -> 0;
+                };
+    }
+
+    /** A batch's bytes come last, so that a reader who knows their length can find them. */
+    static void write(Payload payload, ByteWriter out) {
+        switch (payload) {
+            case Batch(long partitionId, byte[] bytes) ->
+                out.int8(0).int64(partitionId).bytes(bytes);
+            case EpochStart _ -> out.int8(1);
+            case Trims(var trims) ->
+                out.int8(2)
+                        .list(
+                                trims,
+                                (trim, o) -> o.int64(trim.partitionId())
+                                        .int64(trim.startOffset())
+                                        .int64(trim.bytesBefore())
+                                        .int64(trim.oldestMillis()));
+            case DeletePartitions(var ids) -> out.int8(3).list(ids, (id, o) -> o.int64(id));
+            case ExpireProducers(long beforePosition) -> out.int8(4).int64(beforePosition);
+        }
+    }
+
+    static Payload read(ByteReader in) {
+        int tag = in.int8();
+        return switch (tag) {
+            case 0 -> new Batch(in.int64(), Batches.read(in));
+            case 1 -> new EpochStart();
+            case 2 -> new Trims(in.list(i -> new Trim(i.int64(), i.int64(), i.int64(), i.int64())));
+            case 3 -> new DeletePartitions(in.list(ByteReader::int64));
+            case 4 -> new ExpireProducers(in.int64());
+            default -> throw new MalformedException("unknown kind of journal entry " + tag);
+        };
+    }
+}

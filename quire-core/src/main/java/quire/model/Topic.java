@@ -1,0 +1,148 @@
+package quire.model;
+
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.UUID;
+
+/** A topic in the catalog. Immutable, and small, since there are tens of thousands. */
+public final class Topic {
+    public static final String RETENTION_MS = "retention.ms";
+    public static final String RETENTION_BYTES = "retention.bytes";
+    public static final long DEFAULT_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+    public static final long UNLIMITED = -1;
+    public static final String DEFAULT_TENANT = "default";
+
+    private static final int INDEX_BITS = 20;
+    public static final int MAX_PARTITIONS = 1 << INDEX_BITS;
+
+    private final String name;
+    private final String tenant;
+    private final long number;
+    private final long salt;
+    private final boolean reborn;
+    private final int[] journals;
+    private final Map<String, String> settings;
+    private final long retentionMillis;
+    private final long retentionBytes;
+
+    /**
+     * @param number counts topics from 1 and is never reused, so neither are partition ids
+     * @param salt the random half of the topic's Kafka id
+     * @param reborn whether a topic of this name was deleted not long before
+     * @param journals each partition's journal
+     * @param settings only those that were set explicitly
+     */
+    public Topic(String name, long number, long salt, boolean reborn, int[] journals, Map<String, String> settings) {
+        this.name = name;
+        this.tenant = tenantOf(name);
+        this.number = number;
+        this.salt = salt;
+        this.reborn = reborn;
+        this.journals = journals;
+        this.settings = Map.copyOf(settings);
+        this.retentionMillis = numericSetting(RETENTION_MS, DEFAULT_RETENTION_MILLIS);
+        this.retentionBytes = numericSetting(RETENTION_BYTES, UNLIMITED);
+    }
+
+    /** The tenant that owns a topic or group of this name. */
+    public static String tenantOf(String name) {
+        int dot = name.indexOf('.');
+        return dot < 0 ? DEFAULT_TENANT : name.substring(0, dot);
+    }
+
+    public static long numberOf(long partitionId) {
+        return partitionId >>> INDEX_BITS;
+    }
+
+    public static int indexOf(long partitionId) {
+        return (int) (partitionId & (MAX_PARTITIONS - 1));
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public String tenant() {
+        return tenant;
+    }
+
+    public long number() {
+        return number;
+    }
+
+    public UUID id() {
+        return new UUID(salt, number);
+    }
+
+    /** If so, producers may come with sequence numbers that they reached on its predecessor. */
+    public boolean isReborn() {
+        return reborn;
+    }
+
+    public int partitionCount() {
+        return journals.length;
+    }
+
+    public long partitionId(int index) {
+        return number << INDEX_BITS | index;
+    }
+
+    public int journalOf(int index) {
+        return journals[index];
+    }
+
+    public Map<String, String> settings() {
+        return settings;
+    }
+
+    /** Negative means for ever. */
+    public long retentionMillis() {
+        return retentionMillis;
+    }
+
+    /** For each partition. Negative means unlimited. */
+    public long retentionBytes() {
+        return retentionBytes;
+    }
+
+    public Topic withJournals(int[] newJournals) {
+        return new Topic(name, number, salt, reborn, newJournals, settings);
+    }
+
+    public Topic withSettings(Map<String, String> newSettings) {
+        return new Topic(name, number, salt, reborn, journals, newSettings);
+    }
+
+    public void write(ByteWriter out) {
+        out.string(name).int64(number).int64(salt).bool(reborn).int32(journals.length);
+        for (int journal : journals) {
+            out.int32(journal);
+        }
+        out.strings(settings);
+    }
+
+    public static Topic read(ByteReader in) {
+        String name = in.string();
+        long number = in.int64();
+        long salt = in.int64();
+        boolean reborn = in.bool();
+        int[] journals = new int[in.count()];
+        Arrays.setAll(journals, _ -> in.int32());
+        return new Topic(name, number, salt, reborn, journals, in.strings());
+    }
+
+    private long numericSetting(String key, long fallback) {
+        String value = settings.get(key);
+        try {
+            return value == null ? fallback : Long.parseLong(value);
+        } catch (NumberFormatException e) {
+            throw new MalformedException(key + " must be a whole number, not '" + value + "'");
+        }
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

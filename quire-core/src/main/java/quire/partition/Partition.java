@@ -1,0 +1,97 @@
+package quire.partition;
+
+import quire.model.Batches;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Payload;
+
+/** All that a partition costs in memory. One that was never written to doesn't even have this. */
+public final class Partition {
+    private final long id;
+    private volatile long startOffset;
+    private volatile long nextOffset;
+    private long bytesBeforeStart;
+    private long bytesEver;
+    private long oldestMillis;
+
+    /** Its place in the {@link DueQueue}, or -1. */
+    int queueIndex = -1;
+
+    long dueMillis;
+
+    Partition(long id) {
+        this.id = id;
+    }
+
+    public long id() {
+        return id;
+    }
+
+    /** Any thread may read it. */
+    public long startOffset() {
+        return startOffset;
+    }
+
+    /** Any thread may read it. It outlives the partition's data. */
+    public long nextOffset() {
+        return nextOffset;
+    }
+
+    public boolean isEmpty() {
+        return startOffset == nextOffset;
+    }
+
+    /** The size of every batch that it has ever held. */
+    public long bytesEver() {
+        return bytesEver;
+    }
+
+    /** Other threads may read it, for reports, but may see an old value. */
+    public long retainedBytes() {
+        return bytesEver - bytesBeforeStart;
+    }
+
+    /** No retained batch has an earlier journal time than this. */
+    public long oldestMillis() {
+        return oldestMillis;
+    }
+
+    void append(byte[] batch, long timeMillis) {
+        if (Batches.baseOffset(batch) != nextOffset) {
+            throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
+                    .formatted(id, nextOffset, Batches.baseOffset(batch)));
+        }
+        if (isEmpty()) {
+            oldestMillis = timeMillis;
+        }
+        bytesEver += batch.length;
+        nextOffset = Batches.baseOffset(batch) + Batches.recordCount(batch);
+    }
+
+    void trim(Payload.Trim trim) {
+        if (trim.startOffset() >= startOffset && trim.startOffset() <= nextOffset) {
+            bytesBeforeStart = Math.max(bytesBeforeStart, trim.bytesBefore());
+            oldestMillis = Math.max(oldestMillis, trim.oldestMillis());
+            startOffset = trim.startOffset();
+        }
+    }
+
+    void write(ByteWriter out) {
+        out.int64(id)
+                .int64(startOffset)
+                .int64(nextOffset)
+                .int64(bytesBeforeStart)
+                .int64(bytesEver)
+                .int64(oldestMillis);
+    }
+
+    static Partition read(ByteReader in) {
+        Partition partition = new Partition(in.int64());
+        partition.startOffset = in.int64();
+        partition.nextOffset = in.int64();
+        partition.bytesBeforeStart = in.int64();
+        partition.bytesEver = in.int64();
+        partition.oldestMillis = in.int64();
+        return partition;
+    }
+}

@@ -1,0 +1,71 @@
+package quire.partition;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.MalformedException;
+
+/**
+ * A producer's last five batches in one partition. Immutable.
+ *
+ * @param position of the entry with the latest batch
+ * @param timeMillis that entry's journal time
+ * @param batches oldest first, two numbers each: base sequence and record count packed together, then base offset
+ */
+record ProducerHistory(short epoch, long position, long timeMillis, long[] batches) {
+    private static final int BATCHES_KEPT = 5;
+    static final long NOT_SEEN = -1;
+
+    static ProducerHistory after(@Nullable ProducerHistory before, byte[] batch, long position, long timeMillis) {
+        short epoch = Batches.producerEpoch(batch);
+        long[] earlier = before == null || before.epoch != epoch ? new long[0] : before.batches;
+        int kept = Math.min(earlier.length, 2 * (BATCHES_KEPT - 1));
+        long[] batches = new long[kept + 2];
+        System.arraycopy(earlier, earlier.length - kept, batches, 0, kept);
+        batches[kept] = sequences(batch);
+        batches[kept + 1] = Batches.baseOffset(batch);
+        return new ProducerHistory(epoch, position, timeMillis, batches);
+    }
+
+    /** The base offset that an earlier copy of this batch was given, or {@link #NOT_SEEN}. */
+    long offsetOfOriginal(byte[] batch) {
+        for (int i = 0; i < batches.length; i += 2) {
+            if (batches[i] == sequences(batch)) {
+                return batches[i + 1];
+            }
+        }
+        return NOT_SEEN;
+    }
+
+    /** Sequences wrap to zero after the largest int. */
+    int nextSequence() {
+        long last = batches[batches.length - 2];
+        return ((int) (last >>> 32) + (int) last) & Integer.MAX_VALUE;
+    }
+
+    private static long sequences(byte[] batch) {
+        return (long) Batches.baseSequence(batch) << 32 | Batches.recordCount(batch);
+    }
+
+    void write(ByteWriter out) {
+        out.int32(epoch).int64(position).int64(timeMillis).int8(batches.length / 2);
+        for (long number : batches) {
+            out.int64(number);
+        }
+    }
+
+    static ProducerHistory read(ByteReader in) {
+        short epoch = (short) in.int32();
+        long position = in.int64();
+        long timeMillis = in.int64();
+        int count = in.int8();
+        if (count < 1 || count > BATCHES_KEPT) {
+            throw new MalformedException("a producer can't have " + count + " remembered batches");
+        }
+        long[] batches = new long[2 * count];
+        Arrays.setAll(batches, _ -> in.int64());
+        return new ProducerHistory(epoch, position, timeMillis, batches);
+    }
+}

@@ -1,0 +1,10 @@
+package quire.storage;
+
+/**
+ * What the index knows of a committed batch.
+ *
+ * @param timeMillis the journal time of its entry
+ * @param bytesBefore all the bytes that the partition ever held before it
+ */
+public record BatchInfo(
+        long baseOffset, int recordCount, int sizeBytes, long maxTimestamp, long timeMillis, long bytesBefore) {}

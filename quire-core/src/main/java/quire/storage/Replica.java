@@ -1,0 +1,64 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.model.CommittedBatch;
+import quire.model.JournalLog;
+import quire.model.OffsetRange;
+import quire.partition.JournalState;
+
+/**
+ * This node's copy of one journal: its recent entries in journal order, and all retained batches by partition.
+ *
+ * <p>Reads show only committed batches, whole, in offset order and without gaps, beginning with the batch that holds
+ * the offset. They return at least that batch, even if it is larger than {@code maxBytes}, and nothing if the offset
+ * isn't retained. Bytes from disk are verified first: damage is reported to the store's listener, and the read stops
+ * before it, or fails with an {@link IOException} if it has nothing to return.
+ */
+public interface Replica extends JournalLog {
+    /** The state after the committed entries. Any thread may call it. {@link #install} replaces the object. */
+    JournalState state();
+
+    /**
+     * Reads from memory only. Any thread may call it, and it never blocks.
+     *
+     * @param allocator gives a buffer with room for the bytes asked for; called at most once
+     * @return that buffer, flipped, or null if the batch isn't in memory
+     */
+    @Nullable
+    ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
+
+    /** Blocks; for the reader threads. */
+    List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException;
+
+    /**
+     * The first batch that ends after {@code offset}, has a journal time of at least {@code timeMillis}, and ends after
+     * {@code bytesBefore} bytes of the partition. All three only ever rise along a partition. Blocks.
+     */
+    @Nullable
+    BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException;
+
+    /** The first batch that ends after {@code offset} and has a producer's timestamp of at least this. Blocks. */
+    @Nullable
+    BatchInfo firstBatchWithTimestamp(long partitionId, long offset, long timestamp) throws IOException;
+
+    /**
+     * Stores batches taken from another replica: to mend damage, or ahead of an {@link #install}. They replace any with
+     * the same offsets. Those beyond the present state are kept, though it doesn't know them, until the next install,
+     * {@link #abandonCopies} or restart.
+     */
+    void storeCopies(List<CommittedBatch> batches);
+
+    /** No {@link #install} will follow for the copies stored so far. */
+    void abandonCopies();
+
+    /**
+     * Jumps to a later state of the journal, whose retained batches are all here by now, and drops the uncommitted
+     * entries. The log then starts and ends at that state's position. {@link #flushedEnd} reaches it only when the state
+     * and all the copies are durable; a crash before that leaves the replica as it was.
+     */
+    void install(JournalState state);
+}

@@ -1,0 +1,68 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.Set;
+import quire.model.Entry;
+import quire.model.OffsetRange;
+
+/** All of one node's replicas. Called only by the engine thread, which it never blocks, unless a method says otherwise. */
+public interface Store {
+    /** Random, and replaced whenever opening the store finds it empty, or finds that flushed data has been lost. */
+    long diskId();
+
+    /** The cluster that this disk belongs to, or 0 if it has joined none yet. */
+    long clusterId();
+
+    /** Ties the disk to a cluster. It is durable before anything appended later is. */
+    void joinCluster(long clusterId);
+
+    /** Must be called once, before anything is appended. */
+    void listen(Listener listener);
+
+    Set<Integer> journals();
+
+    /** This node's replica of a journal; an empty one if it had none. */
+    Replica replica(int journal);
+
+    /** Forgets a replica and frees its space. A later {@link #replica} starts empty, and never sees the old data. */
+    void drop(int journal);
+
+    /** Starts a flush of all that was appended, unless one is running; another then follows it. Cheap when idle. */
+    void flush();
+
+    /** Called about ten times a second, to start checkpoints, splitting and scrubbing. Writes nothing when idle. */
+    void tick(long nowMillis);
+
+    /** Whether the disk is so far behind that nothing more should be appended for now. Appends still work. */
+    boolean isBacklogged();
+
+    Space space();
+
+    /** Any thread may call it. */
+    StoreStats stats();
+
+    /** Called once the engine has stopped. May block, briefly. Nothing is lost by not calling it. */
+    void close();
+
+    enum Space {
+        ENOUGH,
+        LOW,
+        /** Clients' batches and copies must be refused. Control entries and splitting use the reserve that is left. */
+        FULL
+    }
+
+    /** Called on the engine thread. */
+    interface Listener {
+        /** The replica's {@link Replica#flushedEnd} has risen. */
+        void flushed(int journal);
+
+        /** The entry has just been applied to the replica's state, during {@link Replica#commit}. */
+        void applied(int journal, Entry entry);
+
+        /** These retained offsets can't be read here. {@link Replica#storeCopies} with another replica's mends them. */
+        void damaged(int journal, OffsetRange range);
+
+        /** A write or flush failed. The store will never report another flush; the node must open it afresh. */
+        void failed(IOException cause);
+    }
+}
