@@ -1,0 +1,37 @@
+package quire.kafka;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * Serves one Kafka API. The server advertises it, parses its requests and keeps its replies in order.
+ *
+ * <p>A connection's requests reach their handlers in order, without waiting for earlier ones to be answered. Small ones
+ * arrive on an event loop, so a handler must neither block nor work for long. If it throws, or its future fails, the
+ * client gets the Kafka error that matches the exception.
+ *
+ * @param maxFrameBytes a larger request closes its connection unread. Parsing can take 40 times a frame's size.
+ */
+public record ApiHandler(
+        ApiKeys key, short minVersion, short maxVersion, int maxFrameBytes, Action<ApiMessage> action) {
+
+    /** Turns a generated {@code *RequestData} into a {@code *ResponseData}, which may come on any thread. */
+    public interface Action<R> extends BiFunction<RequestContext, R, CompletableFuture<? extends ApiMessage>> {}
+
+    /** Serves every stable version that the codec knows. */
+    public static <R extends ApiMessage> ApiHandler of(
+            ApiKeys key, Class<R> requestType, int maxFrameBytes, Action<R> action) {
+        return new ApiHandler(
+                key,
+                key.oldestVersion(),
+                key.latestVersion(false),
+                maxFrameBytes,
+                (context, request) -> action.apply(context, requestType.cast(request)));
+    }
+
+    public ApiHandler versions(int min, int max) {
+        return new ApiHandler(key, (short) min, (short) max, maxFrameBytes, action);
+    }
+}

@@ -1,0 +1,258 @@
+package quire.kafka;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quire.broker.AppendResult;
+import quire.broker.Broker;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.broker.Standing;
+import quire.model.Address;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+
+/** A cluster of one node that keeps everything in memory, with switches for the troubles that a real one meets. */
+public final class InMemoryBroker implements Broker, AutoCloseable {
+    public static final int NODE = 1;
+    public static final int JOURNALS = 3;
+    private static final Member SELF = new Member(NODE, 1, 1);
+
+    private final ExecutorService engine = Executors.newSingleThreadExecutor();
+    private final ClusterState cluster = new ClusterState();
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+    private final Map<Long, InMemoryJournal.Log> logs = new ConcurrentHashMap<>();
+    private final Map<Integer, InMemoryJournal> led = new ConcurrentHashMap<>();
+    private final AtomicLong producerIds = new AtomicLong();
+    private final List<Runnable> heldAppends = new ArrayList<>();
+    private boolean holdingAppends;
+    private volatile Standing standing = Standing.SERVING;
+
+    /** What {@link #sync} answers. Tests put a pending or a false one here. */
+    public volatile CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
+    /** What {@link LedJournal#confirm} answers. */
+    public volatile CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
+    /** Makes every read take the path that a backlog takes. */
+    public volatile boolean readsFromDisk;
+
+    /** @param port where clients are told that this node listens */
+    public InMemoryBroker(int port) {
+        change(new Change.Founded(42));
+        addNode(NODE, port);
+        for (int id = 0; id < JOURNALS; id++) {
+            change(new Change.PutJournal(
+                    new JournalRow(id, 0, 0, JournalRow.NOBODY, List.of(NODE), List.of(SELF), JournalRow.NOBODY, 0)));
+            setLeader(id, NODE);
+        }
+    }
+
+    public Topic createTopic(String name, int partitions) {
+        administer(List.of(new AdminCommand.CreateTopic(name, partitions, Map.of(), 7)), 0)
+                .join();
+        return Objects.requireNonNull(cluster.catalog().topic(name));
+    }
+
+    public void addNode(int id, int port) {
+        change(new Change.PutNode(new NodeInfo(
+                new Member(id, 1, 1),
+                new Address("127.0.0.1", port),
+                "",
+                NodeInfo.Liveness.LIVE,
+                NodeInfo.Duty.NORMAL)));
+    }
+
+    /** Starts a new epoch under this node, another one, or {@link JournalRow#NOBODY}. */
+    public void setLeader(int journal, int leader) {
+        onEngine(() -> {
+            JournalRow row = cluster.topology().journal(journal).withLeader(leader);
+            apply(new Change.PutJournal(row));
+            if (leader == NODE) {
+                led.put(journal, new InMemoryJournal(this, row.epoch()));
+            } else {
+                led.remove(journal);
+            }
+            listeners.forEach(listener -> listener.leadershipChanged(journal));
+        });
+    }
+
+    public void setStanding(Standing newStanding) {
+        onEngine(() -> {
+            standing = newStanding;
+            listeners.forEach(listener -> listener.standingChanged(newStanding));
+        });
+    }
+
+    /** While true, appends neither commit nor fail. */
+    public void holdAppends(boolean hold) {
+        onEngine(() -> {
+            holdingAppends = hold;
+            if (!hold) {
+                heldAppends.forEach(Runnable::run);
+                heldAppends.clear();
+            }
+        });
+    }
+
+    public int heldAppends() {
+        return ask(heldAppends::size).join();
+    }
+
+    public void change(Change change) {
+        onEngine(() -> apply(change));
+    }
+
+    @Override
+    public int nodeId() {
+        return NODE;
+    }
+
+    @Override
+    public Standing standing() {
+        return standing;
+    }
+
+    @Override
+    public ClusterState cluster() {
+        return cluster;
+    }
+
+    @Override
+    public int controllerId() {
+        return NODE;
+    }
+
+    @Override
+    public @Nullable LedJournal led(int journal) {
+        return led.get(journal);
+    }
+
+    @Override
+    public void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
+        Runnable commit = () -> done.accept(commit(topic, partition, batch, expectedOffset));
+        engine.execute(() -> {
+            if (holdingAppends) {
+                heldAppends.add(commit);
+            } else {
+                commit.run();
+            }
+        });
+    }
+
+    private AppendResult commit(Topic topic, int partition, byte[] batch, long expectedOffset) {
+        InMemoryJournal journal = led.get(topic.journalOf(partition));
+        if (journal == null) {
+            return AppendResult.refused(Outcome.NOT_LEADER);
+        }
+        if (cluster.catalog().isDeleted(topic.number())) {
+            return AppendResult.refused(Outcome.DELETED);
+        }
+        long id = topic.partitionId(partition);
+        InMemoryJournal.Log log = log(id);
+        if (expectedOffset != ANY_OFFSET && expectedOffset != log.nextOffset) {
+            return AppendResult.refused(Outcome.UNEXPECTED_OFFSET);
+        }
+        long baseOffset = log.append(id, batch, journal.epoch());
+        listeners.forEach(listener -> listener.committed(id));
+        return new AppendResult(Outcome.OK, baseOffset, log.startOffset);
+    }
+
+    @Override
+    public CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
+        return ask(() -> commands.stream().map(this::carryOut).toList());
+    }
+
+    private AdminResult carryOut(AdminCommand command) {
+        return switch (command) {
+            case AdminCommand.CreateTopic(String name, int partitions, var settings, long salt) -> {
+                if (cluster.catalog().topic(name) != null) {
+                    yield AdminResult.refused(AdminResult.Code.ALREADY_EXISTS, "it exists already");
+                }
+                long number = cluster.catalog().nextTopicNumber();
+                apply(new Change.PutTopic(new Topic(name, number, salt, false, spread(partitions), settings)));
+                yield AdminResult.ok(number);
+            }
+            case AdminCommand.DeleteTopic(long number) -> alter(number, _ -> apply(new Change.RemoveTopic(number)));
+            case AdminCommand.GrowTopic(long number, int partitions) ->
+                alter(number, topic -> apply(new Change.PutTopic(topic.withJournals(spread(partitions)))));
+            case AdminCommand.ConfigureTopic(long number, var set, var unset) ->
+                alter(number, topic -> {
+                    Map<String, String> settings = new HashMap<>(topic.settings());
+                    settings.putAll(set);
+                    unset.forEach(settings::remove);
+                    apply(new Change.PutTopic(topic.withSettings(settings)));
+                });
+            default -> AdminResult.OK;
+        };
+    }
+
+    private AdminResult alter(long number, Consumer<Topic> alteration) {
+        Topic topic = cluster.catalog().topic(number);
+        if (topic == null) {
+            return AdminResult.refused(AdminResult.Code.NOT_FOUND, "no such topic");
+        }
+        alteration.accept(topic);
+        return AdminResult.OK;
+    }
+
+    private static int[] spread(int partitions) {
+        return IntStream.range(0, partitions).map(index -> index % JOURNALS).toArray();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> sync() {
+        return synced.thenApplyAsync(answer -> answer, engine);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> newProducerId() {
+        return ask(() -> OptionalLong.of(producerIds.getAndIncrement()));
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public void close() {
+        engine.shutdownNow();
+    }
+
+    InMemoryJournal.Log log(long partitionId) {
+        return logs.computeIfAbsent(partitionId, _ -> new InMemoryJournal.Log());
+    }
+
+    <T> CompletableFuture<T> ask(Supplier<T> question) {
+        return CompletableFuture.supplyAsync(question, engine);
+    }
+
+    private void onEngine(Runnable task) {
+        CompletableFuture.runAsync(task, engine).join();
+    }
+
+    private void apply(Change change) {
+        cluster.apply(
+                new ChangeSet(cluster.version() + 1, List.of(change)),
+                (before, after) -> listeners.forEach(listener -> listener.topicChanged(before, after)));
+    }
+}

@@ -1,0 +1,117 @@
+package quire.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.model.Batches;
+import quire.model.CommittedBatch;
+import quire.model.Topic;
+import quire.storage.BatchInfo;
+
+/** One epoch's view of the logs that an {@link InMemoryBroker} keeps. */
+record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
+
+    /** A partition. Only the engine thread writes it. */
+    static final class Log {
+        final ConcurrentNavigableMap<Long, CommittedBatch> byEndOffset = new ConcurrentSkipListMap<>();
+        volatile long startOffset;
+        volatile long nextOffset;
+
+        long append(long partitionId, byte[] bytes, int epoch) {
+            long baseOffset = nextOffset;
+            Batches.stamp(bytes, baseOffset, epoch);
+            CommittedBatch batch = new CommittedBatch(partitionId, System.currentTimeMillis(), 0, bytes);
+            byEndOffset.put(batch.endOffset(), batch);
+            nextOffset = batch.endOffset();
+            return baseOffset;
+        }
+
+        List<CommittedBatch> from(long offset, int maxBytes) {
+            List<CommittedBatch> batches = new ArrayList<>();
+            long bytes = 0;
+            for (CommittedBatch batch : byEndOffset.tailMap(offset, false).values()) {
+                bytes += batch.bytes().length;
+                if (offset < startOffset || (bytes > maxBytes && !batches.isEmpty())) {
+                    break;
+                }
+                batches.add(batch);
+            }
+            return batches;
+        }
+    }
+
+    @Override
+    public long startOffset(long partitionId) {
+        return broker.log(partitionId).startOffset;
+    }
+
+    @Override
+    public long nextOffset(long partitionId) {
+        return broker.log(partitionId).nextOffset;
+    }
+
+    @Override
+    public long retainedBytes(long partitionId) {
+        return sizeOf(List.copyOf(broker.log(partitionId).byEndOffset.values()));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+        return broker.confirmed.thenCompose(answer -> broker.ask(() -> answer));
+    }
+
+    @Override
+    public @Nullable ByteBuffer readFresh(
+            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        List<CommittedBatch> batches = broker.log(partitionId).from(offset, maxBytes);
+        if (broker.readsFromDisk || batches.isEmpty()) {
+            return null;
+        }
+        ByteBuffer buffer = allocator.apply(sizeOf(batches));
+        batches.forEach(batch -> buffer.put(batch.bytes()));
+        return buffer.flip();
+    }
+
+    @Override
+    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+        return broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, maxBytes));
+    }
+
+    @Override
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
+            Topic topic, int partition, long offset, long timestamp) {
+        return broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, Integer.MAX_VALUE).stream()
+                .map(CommittedBatch::bytes)
+                .filter(bytes -> Batches.maxTimestamp(bytes) >= timestamp)
+                .findFirst()
+                .map(bytes -> new BatchInfo(
+                        Batches.baseOffset(bytes),
+                        Batches.recordCount(bytes),
+                        bytes.length,
+                        Batches.maxTimestamp(bytes),
+                        0,
+                        0)));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
+        return broker.ask(() -> {
+            Log log = broker.log(topic.partitionId(partition));
+            log.startOffset = Math.max(log.startOffset, startOffset);
+            log.byEndOffset.headMap(startOffset, true).clear();
+            return Outcome.OK;
+        });
+    }
+
+    private static int sizeOf(List<CommittedBatch> batches) {
+        return batches.stream().mapToInt(batch -> batch.bytes().length).sum();
+    }
+}
