@@ -14,7 +14,26 @@
       <groupId>io.quire</groupId>
       <artifactId>quire-cli</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <version>6.1.3</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- These tests run the packaged distribution, so they belong to `verify` and not to `test`. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <phase>integration-test</phase>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

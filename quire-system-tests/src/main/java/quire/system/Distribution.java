@@ -1,0 +1,42 @@
+package quire.system;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The packaged {@code quire} command, as users run it. */
+public final class Distribution {
+    private static final String LAUNCHER = "dist/quire/bin/quire";
+
+    private Distribution() {}
+
+    /** The checkout that these classes were built in. */
+    public static Path checkout() {
+        Path classes = Path.of(Distribution.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .getPath());
+        for (Path directory = classes; directory != null; directory = directory.getParent()) {
+            if (Files.exists(directory.resolve("quire-cli/pom.xml"))) {
+                return directory;
+            }
+        }
+        throw new IllegalStateException(classes + " is not inside a checkout");
+    }
+
+    /** The command line for {@code quire ARGUMENTS}. */
+    public static List<String> command(List<String> arguments) {
+        Path launcher = checkout().resolve(LAUNCHER);
+        if (!Files.isExecutable(launcher)) {
+            throw new IllegalStateException(launcher + " is missing: run bin/build");
+        }
+        return Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList();
+    }
+
+    /** Runs {@code quire ARGUMENTS} to its end. */
+    public static Processes.Result run(String... arguments) {
+        return Processes.run("", command(List.of(arguments)));
+    }
+}
