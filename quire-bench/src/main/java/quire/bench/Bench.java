@@ -1,0 +1,169 @@
+package quire.bench;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+import quire.bench.load.Generator;
+import quire.bench.load.Layout;
+import quire.bench.load.Workload;
+import quire.bench.report.Report;
+import quire.bench.report.Trial;
+import quire.bench.wire.BenchException;
+import quire.bench.wire.Caller;
+import quire.bench.wire.Cluster;
+import quire.bench.wire.Network;
+
+/** One run of the benchmark, from creating its topics to its report. */
+public final class Bench {
+    /** Lets a new rate settle before a search measures it. */
+    private static final Duration LEAD_IN = Duration.ofSeconds(1);
+
+    private static final long POLL_NANOS = 50_000_000;
+
+    private final BenchOptions options;
+    private final Progress progress;
+    private final Generator generator;
+    private final CpuClock cpu;
+    private final List<Trial> trials = new ArrayList<>();
+
+    private Bench(BenchOptions options, Progress progress, Generator generator, CpuClock cpu) {
+        this.options = options;
+        this.progress = progress;
+        this.generator = generator;
+        this.cpu = cpu;
+    }
+
+    /** @throws BenchException if the options make no sense, or the cluster can't be used */
+    public static Report run(BenchOptions options, Progress progress) {
+        options.validate();
+        Workload workload = options.workload;
+        var layout = new Layout(workload);
+        try (var network = new Network("bench-control", 1)) {
+            var cluster = new Cluster(
+                    new Caller(network.nextLoop(), options.patience), workload.bootstrapAddresses(), options.patience);
+            Map<Integer, InetSocketAddress> nodes = cluster.discover();
+            List<Cluster.Topic> topics = layout.topics();
+            progress.note("creating %d topics on %d nodes".formatted(topics.size(), nodes.size()));
+            long start = System.nanoTime();
+            int created = cluster.create(topics);
+            double createSeconds = secondsSince(start);
+
+            try (var generator = new Generator(workload, layout, cluster, nodes)) {
+                var bench = new Bench(options, progress, generator, new CpuClock(options.brokerPids, nodes.values()));
+                bench.awaitLeaders();
+                double readySeconds = secondsSince(start);
+                progress.note("created %d new topics in %s s; %d partitions ready after %s s"
+                        .formatted(created, createSeconds, generator.partitions(), readySeconds));
+                double touchAllSeconds = options.touchAll ? bench.touchAll() : 0;
+                return bench.measure(new Report.Setup(
+                        nodes.size(),
+                        generator.partitions(),
+                        created,
+                        generator.connections(),
+                        createSeconds,
+                        readySeconds,
+                        touchAllSeconds));
+            }
+        }
+    }
+
+    private void awaitLeaders() {
+        await("partitions without a leader", sample -> generator.partitions() - sample.positioned());
+    }
+
+    private double touchAll() {
+        long start = System.nanoTime();
+        var offered = new AtomicLong();
+        generator.touchAll();
+        await(
+                "partitions not written and read back",
+                sample -> generator.partitions() - offered.addAndGet(sample.tally().offered) + sample.backlog());
+        progress.note("wrote and read back every partition in " + secondsSince(start) + " s");
+        return secondsSince(start);
+    }
+
+    private void await(String what, ToLongFunction<Generator.Sample> remaining) {
+        long least = Long.MAX_VALUE;
+        long lastProgress = System.nanoTime();
+        for (int polls = 1; least > 0; polls++) {
+            TrialRun.sleepUntil(System.nanoTime() + POLL_NANOS);
+            long left = remaining.applyAsLong(generator.sample());
+            if (left < least) {
+                least = left;
+                lastProgress = System.nanoTime();
+            } else if (System.nanoTime() - lastProgress > options.patience.toNanos()) {
+                throw new BenchException("gave up with " + left + " " + what);
+            }
+            if (polls % 100 == 0) {
+                progress.note(left + " " + what);
+            }
+        }
+    }
+
+    private Report measure(Report.Setup setup) {
+        Long sustainedRate = null;
+        if (options.rate == null) {
+            sustainedRate = search();
+        } else {
+            trials.add(trial(options.rate, awaitStart(), options.duration, false));
+        }
+        Trial result = trials.removeLast();
+        return new Report(
+                options.describe(),
+                List.of(options.workload.shard),
+                setup,
+                sustainedRate,
+                result,
+                generator.verdict(),
+                Map.of(),
+                trials);
+    }
+
+    /** Waits for the common start, and returns what is left of the warm-up: a shard that is late joins in. */
+    private Duration awaitStart() {
+        if (options.startAt == null) {
+            return options.warmup;
+        }
+        Instant start = Instant.ofEpochSecond(options.startAt);
+        TrialRun.sleepUntil(
+                System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
+        Duration left = Duration.between(Instant.now(), start.plus(options.warmup));
+        Workload.require(
+                left.toMillis() > -100,
+                "set-up ended " + -left.toSeconds()
+                        + " s after measuring should have begun; choose a later --start-at");
+        return left;
+    }
+
+    private long search() {
+        if (options.warmup.toSeconds() > 0) {
+            progress.note("warming up at " + options.startRate + " msgs/s");
+            trial(options.startRate, Duration.ZERO, options.warmup, false);
+        }
+        return RateSearch.find(
+                options.startRate,
+                rate -> attempt("probing", rate, options.probe),
+                rate -> attempt("holding", rate, options.duration));
+    }
+
+    private boolean attempt(String verb, long rate, Duration duration) {
+        progress.note("%s %d msgs/s for %d s".formatted(verb, rate, duration.toSeconds()));
+        trials.add(trial(rate, LEAD_IN, duration, true));
+        progress.note(trials.getLast().summary());
+        return trials.getLast().withinLimits();
+    }
+
+    private Trial trial(long rate, Duration warmup, Duration duration, boolean mayGiveUp) {
+        return new TrialRun(generator, cpu, progress, rate)
+                .run(System.nanoTime() + warmup.toNanos(), (int) duration.toSeconds(), mayGiveUp, options.patience);
+    }
+
+    private static double secondsSince(long startNanos) {
+        return TrialRun.round((System.nanoTime() - startNanos) / 1e9);
+    }
+}

@@ -1,0 +1,124 @@
+package quire.bench;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import quire.bench.load.Workload;
+import quire.bench.report.Report;
+import quire.bench.report.Second;
+import quire.bench.wire.BenchException;
+
+/** {@code quire bench}. Progress goes to stderr. Stdout gets the JSON, unless a file does, and then a summary line. */
+@Command(
+        name = "bench",
+        description = "Load a cluster of Quire or Apache Kafka, measure it and verify every message.",
+        footer = "Exits 0 if every message was verified, 1 if not, and 2 if it couldn't run.",
+        showDefaultValues = true,
+        sortOptions = false,
+        abbreviateSynopsis = true)
+public final class BenchCommand implements Callable<Integer> {
+    private static final int UNUSABLE = 2;
+
+    @Spec
+    CommandSpec spec;
+
+    @Mixin
+    final BenchOptions options = new BenchOptions();
+
+    @Option(names = "--json", paramLabel = "FILE", description = "Write the report here rather than to stdout.")
+    @Nullable
+    Path json;
+
+    @Option(names = "--no-progress", description = "Leave out the line printed each second.")
+    boolean noProgress;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean help;
+
+    /** Runs the benchmark without the rest of Quire. */
+    public static void main(String[] arguments) {
+        System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+    }
+
+    @Override
+    public Integer call() {
+        PrintWriter err = spec.commandLine().getErr();
+        return publish(
+                json,
+                () -> Bench.run(options, new Progress() {
+                    @Override
+                    public void note(String message) {
+                        err.println(message);
+                    }
+
+                    @Override
+                    public void second(Second second) {
+                        if (!noProgress) {
+                            err.println(second.line());
+                        }
+                    }
+                }));
+    }
+
+    @Command(name = "merge", description = "Join the JSON reports of all the shards of one run.")
+    int merge(
+            @Option(names = "--json", paramLabel = "FILE", description = "Write the report here rather than to stdout.")
+                    @Nullable
+                    Path merged,
+            @Parameters(paramLabel = "REPORT", arity = "1..*") List<Path> files) {
+        return publish(merged, () -> {
+            Report all = Report.fromJson(Files.readString(files.getFirst()));
+            for (Path file : files.subList(1, files.size())) {
+                all = all.plus(Report.fromJson(Files.readString(file)));
+            }
+            int count = files.size();
+            Workload.require(
+                    IntStream.range(0, count)
+                            .mapToObj(shard -> shard + "/" + count)
+                            .allMatch(all.shards()::contains),
+                    "these are shards " + all.shards() + ", not one of each");
+            return all;
+        });
+    }
+
+    private interface Source {
+        Report report() throws IOException;
+    }
+
+    private int publish(@Nullable Path file, Source source) {
+        PrintWriter out = spec.commandLine().getOut();
+        try {
+            Report report = source.report();
+            try {
+                if (file == null) {
+                    out.println(report.toJson());
+                } else {
+                    Files.writeString(file, report.toJson() + "\n");
+                }
+            } finally {
+                out.println(report.summary());
+            }
+            return report.clean() ? 0 : 1;
+        } catch (BenchException | IOException failure) {
+            spec.commandLine()
+                    .getErr()
+                    .println("quire bench: " + (failure instanceof IOException ? failure : failure.getMessage()));
+            return UNUSABLE;
+        }
+    }
+}

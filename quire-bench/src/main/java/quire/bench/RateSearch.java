@@ -1,0 +1,53 @@
+package quire.bench;
+
+import java.util.function.LongPredicate;
+
+/**
+ * Looks for the sustained rate. Short probes bracket it and narrow it down; only a full-length hold decides it. When a
+ * hold fails, the next is lower, never the same.
+ */
+final class RateSearch {
+    static final long LOWEST_RATE = 100;
+    private static final double PRECISION = 1.08;
+    private static final double FIRST_STEP_DOWN = 0.9;
+
+    private RateSearch() {}
+
+    /** Returns the rate that was held, or 0. Each predicate runs a rate and says whether it kept within the limits. */
+    static long find(long startRate, LongPredicate probe, LongPredicate hold) {
+        // Each probe gets a second chance: one hiccup spoils it, and would send the search into the wrong half for
+        // good.
+        LongPredicate passes = probe.or(probe);
+        long good = 0;
+        long bad = startRate;
+        while (passes.test(bad)) {
+            good = bad;
+            bad *= 2;
+        }
+        while (good == 0) {
+            if (bad / 2 < LOWEST_RATE) {
+                return 0;
+            }
+            if (passes.test(bad / 2)) {
+                good = bad / 2;
+            } else {
+                bad /= 2;
+            }
+        }
+        while (bad > good * PRECISION && bad > good + 1) {
+            long middle = Math.round(Math.sqrt((double) good * bad));
+            if (passes.test(middle)) {
+                good = middle;
+            } else {
+                bad = middle;
+            }
+        }
+        double step = FIRST_STEP_DOWN;
+        for (long rate = good; rate >= LOWEST_RATE; rate = Math.round(rate * step), step *= 0.95) {
+            if (hold.test(rate)) {
+                return rate;
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,19 @@
+package quire.bench.load;
+
+/** A partition that this generator writes and reads. */
+abstract class Partition {
+    /** Its number across all topics. */
+    final int id;
+
+    final Kind kind;
+    final Ledger ledger = new Ledger();
+    long offered;
+
+    Partition(int id, Kind kind) {
+        this.id = id;
+        this.kind = kind;
+    }
+
+    /** Sends {@code count} messages that are due together, the first with sequence {@link #offered}. Never waits. */
+    abstract void send(long dueNanos, int count);
+}

@@ -1,0 +1,129 @@
+package quire.bench.load;
+
+import io.netty.channel.EventLoop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.WakeupException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** A quiet tenant on Apache Kafka's own producer and consumer, with default settings but for timeouts and linger. */
+final class StockTenant implements AutoCloseable {
+    final List<Partition> partitions = new ArrayList<>();
+    private final String topic;
+    private final EventLoop loop;
+    private final Meter meter;
+    private final KafkaProducer<byte[], byte[]> producer;
+    private final KafkaConsumer<byte[], byte[]> consumer;
+    private final Thread reader =
+            Thread.ofPlatform().name("bench-stock-consumer").daemon().unstarted(this::read);
+
+    StockTenant(String topic, List<Integer> ids, Workload workload, EventLoop loop, Meter meter) {
+        this.topic = topic;
+        this.loop = loop;
+        this.meter = meter;
+        ids.forEach(id -> partitions.add(new StockPartition(id, partitions.size())));
+        Map<String, Object> common = Map.of(
+                "bootstrap.servers",
+                workload.bootstrap,
+                "request.timeout.ms",
+                (int) workload.requestTimeout.toMillis(),
+                "retry.backoff.ms",
+                workload.retryBackoff.toMillis());
+        Map<String, Object> producing = new HashMap<>(common);
+        producing.putAll(Map.of(
+                "linger.ms", 0, "delivery.timeout.ms", Integer.MAX_VALUE, "metadata.max.idle.ms", Integer.MAX_VALUE));
+        producer = new KafkaProducer<>(producing, new ByteArraySerializer(), new ByteArraySerializer());
+        Map<String, Object> consuming = new HashMap<>(common);
+        consuming.putAll(Map.of(
+                "fetch.max.wait.ms",
+                (int) workload.fetchWait.toMillis(),
+                "auto.offset.reset",
+                "earliest",
+                "allow.auto.create.topics",
+                false));
+        consumer = new KafkaConsumer<>(consuming, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    void start() {
+        reader.start();
+    }
+
+    private void read() {
+        try {
+            var assigned = IntStream.range(0, partitions.size())
+                    .mapToObj(index -> new TopicPartition(topic, index))
+                    .toList();
+            consumer.assign(assigned);
+            consumer.seekToEnd(assigned);
+            assigned.forEach(partition -> consumer.position(partition, Duration.ofDays(1)));
+            // With the metadata at hand, send() won't hold up the worker.
+            producer.partitionsFor(topic);
+            loop.execute(() -> assigned.forEach(_ -> meter.positioned()));
+            while (true) {
+                var records = consumer.poll(Duration.ofSeconds(10));
+                long now = System.nanoTime();
+                loop.execute(() -> records.forEach(record -> meter.received(
+                        partitions.get(record.partition()),
+                        record.offset(),
+                        ByteBuffer.wrap(record.value()),
+                        0,
+                        record.value().length,
+                        now)));
+            }
+        } catch (WakeupException _) {
+            // Asked to close.
+        } catch (KafkaException failure) {
+            meter.abort(failure);
+        } finally {
+            consumer.close(CloseOptions.timeout(Duration.ZERO));
+        }
+    }
+
+    @Override
+    public void close() {
+        consumer.wakeup();
+        producer.close(Duration.ZERO);
+        try {
+            reader.join(Duration.ofSeconds(5));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private final class StockPartition extends Partition {
+        private final int index;
+
+        StockPartition(int id, int index) {
+            super(id, Kind.STOCK);
+            this.index = index;
+        }
+
+        @Override
+        void send(long dueNanos, int count) {
+            for (int i = 0; i < count; i++) {
+                var value = ByteBuffer.allocate(meter.payloads.size());
+                meter.payloads.put(value, id, offered + i, dueNanos);
+                producer.send(new ProducerRecord<>(topic, index, null, value.array()), (result, failure) -> {
+                    long now = System.nanoTime();
+                    if (failure == null) {
+                        loop.execute(() -> meter.acknowledged(this, dueNanos, result.offset(), now));
+                    } else {
+                        meter.abort(failure);
+                    }
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package quire.bench.load;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One idempotent producer and one consumer, shared by tenants of one kind, with a link to each of their leaders. */
+final class WireClient {
+    final Kind kind;
+    final long producerId;
+    final Workload workload;
+    final Router router;
+    final Meter meter;
+    private final Map<Integer, ProduceLink> produceLinks = new HashMap<>();
+    private final Map<Integer, FetchLink> fetchLinks = new HashMap<>();
+    private final List<ProduceLink> lingering = new ArrayList<>();
+
+    WireClient(Kind kind, long producerId, Workload workload, Router router, Meter meter) {
+        this.kind = kind;
+        this.producerId = producerId;
+        this.workload = workload;
+        this.router = router;
+        this.meter = meter;
+    }
+
+    /** The partition may have something new to send. */
+    void wake(WirePartition partition) {
+        if (partition.leader == WirePartition.NO_LEADER) {
+            router.lookUp(partition);
+        } else if (partition.queuedOn == null) {
+            produceLink(partition.leader).enqueue(partition);
+        }
+    }
+
+    /** Points the partition's producer and consumer at another node, or at none. */
+    void move(WirePartition partition, int leader) {
+        if (partition.leader == leader) {
+            return;
+        }
+        partition.leader = leader;
+        partition.queuedOn = null;
+        if (partition.fetchLink != null) {
+            partition.fetchLink.remove(partition);
+        }
+        if (leader != WirePartition.NO_LEADER) {
+            fetchLinks
+                    .computeIfAbsent(leader, node -> new FetchLink(this, node))
+                    .add(partition);
+            produceLink(leader).enqueue(partition);
+        }
+    }
+
+    private ProduceLink produceLink(int leader) {
+        ProduceLink link = produceLinks.get(leader);
+        if (link == null) {
+            link = new ProduceLink(this, leader);
+            produceLinks.put(leader, link);
+            if (kind == Kind.HOT) {
+                lingering.add(link);
+            }
+        }
+        return link;
+    }
+
+    /** Sends the hot batches whose time is up. */
+    void tick() {
+        for (int i = 0; i < lingering.size(); i++) {
+            lingering.get(i).pump();
+        }
+    }
+
+    int connections() {
+        return produceLinks.size() + fetchLinks.size();
+    }
+}

@@ -1,0 +1,122 @@
+package quire.bench.load;
+
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import quire.bench.report.Verdict;
+
+/** One thread's clients and partitions. After construction, everything here runs on that thread. */
+final class Worker {
+    /** Messages are noticed this often, so half of it is in every latency, on average. */
+    static final long TICK_NANOS = 500_000;
+
+    /** Keeps a sweep of all partitions from becoming one enormous queue. */
+    private static final int TOUCHES_PER_TICK = 25;
+
+    final EventLoop loop;
+    final Meter meter;
+    final List<StockTenant> stockTenants = new ArrayList<>();
+    private final Router router;
+    private final List<WireClient> clients = new ArrayList<>();
+    private final List<WireClient> hotClients = new ArrayList<>();
+    private final List<Partition> partitions = new ArrayList<>();
+    private final List<Arrivals> arrivals = new ArrayList<>();
+    private final Arrivals.Sink sink;
+    private int untouched;
+    private long nextTickNanos;
+
+    Worker(EventLoop loop, Workload workload, Map<Integer, InetSocketAddress> nodes, Meter meter) {
+        this.loop = loop;
+        this.meter = meter;
+        router = new Router(loop, workload, nodes, meter);
+        sink = meter::offer;
+    }
+
+    void adopt(
+            List<Layout.ClientPlan> plans,
+            Workload workload,
+            Layout layout,
+            LongSupplier producerIds,
+            SplittableRandom random) {
+        for (Layout.ClientPlan plan : plans) {
+            if (plan.kind() == Kind.STOCK) {
+                String topic = layout.topic(layout.tenantOf(plan.partitions().getFirst()))
+                        .name();
+                var tenant = new StockTenant(topic, plan.partitions(), workload, loop, meter);
+                stockTenants.add(tenant);
+                partitions.addAll(tenant.partitions);
+                tenant.start();
+                continue;
+            }
+            var client = new WireClient(plan.kind(), producerIds.getAsLong(), workload, router, meter);
+            clients.add(client);
+            if (plan.kind() == Kind.HOT) {
+                hotClients.add(client);
+            }
+            for (int id : plan.partitions()) {
+                partitions.add(router.add(id, layout.topic(layout.tenantOf(id)), layout.indexInTopic(id), client));
+            }
+        }
+        // Apart, so that picking a hot partition searches a small table.
+        for (var group : partitions.stream()
+                .collect(Collectors.partitioningBy(partition -> partition.kind == Kind.HOT))
+                .values()) {
+            arrivals.add(new Arrivals(group, layout::share, Math.max(1, workload.evenBatch), random.split()));
+        }
+    }
+
+    void start() {
+        nextTickNanos = System.nanoTime();
+        tick();
+    }
+
+    void load(double rate, long fromNanos, long measureFromNanos, long untilNanos) {
+        meter.measureFrom(measureFromNanos);
+        arrivals.forEach(stream -> stream.run(rate, fromNanos, untilNanos));
+    }
+
+    /** Sends one message to every partition. */
+    void touchAll() {
+        untouched = partitions.size();
+    }
+
+    private void tick() {
+        long now = System.nanoTime();
+        // A late tick stands for all those that it displaced.
+        meter.tally()
+                .lateness
+                .recordValueWithExpectedInterval(Math.max(0, now - nextTickNanos) / 1_000, TICK_NANOS / 1_000);
+        nextTickNanos = now + TICK_NANOS;
+        loop.schedule(this::tick, TICK_NANOS, TimeUnit.NANOSECONDS);
+        try {
+            for (int i = 0; i < TOUCHES_PER_TICK && untouched > 0; i++) {
+                meter.offer(partitions.get(--untouched), now, 1);
+            }
+            arrivals.forEach(stream -> stream.advance(now, sink));
+            hotClients.forEach(WireClient::tick);
+            router.tick(now);
+        } catch (RuntimeException bug) {
+            meter.abort(bug);
+        }
+    }
+
+    int partitionCount() {
+        return partitions.size();
+    }
+
+    int connections() {
+        return clients.stream().mapToInt(WireClient::connections).sum();
+    }
+
+    Verdict verdict() {
+        return partitions.stream()
+                .map(partition -> partition.ledger.verdict(partition.offered))
+                .reduce(Verdict.EMPTY, Verdict::plus);
+    }
+}

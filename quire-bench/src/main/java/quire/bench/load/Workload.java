@@ -1,0 +1,179 @@
+package quire.bench.load;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import picocli.CommandLine.Option;
+import quire.bench.wire.BenchException;
+
+/** Who the tenants are and how their clients behave. The defaults are the standard workload. */
+public final class Workload {
+    @Option(
+            names = {"-b", "--bootstrap"},
+            paramLabel = "HOST:PORT,...",
+            description = "Some of the cluster's nodes.")
+    public String bootstrap = "127.0.0.1:9092";
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Partitions in all.")
+    public int partitions = 150_000;
+
+    @Option(
+            names = "--tenants",
+            paramLabel = "N",
+            description = "Tenants, with one topic each; 0 for one per 5 partitions.")
+    public int tenants;
+
+    @Option(
+            names = "--topic",
+            paramLabel = "NAME",
+            description = "Topics are called <tenant>.NAME. Those that exist are reused as they are.")
+    public String topic = "bench";
+
+    @Option(
+            names = "--hot-partitions",
+            paramLabel = "N",
+            description = "Rounded up to whole tenants, and at most half of them.")
+    public int hotPartitions = 300;
+
+    @Option(
+            names = "--zipf",
+            paramLabel = "EXPONENT",
+            description = "How unevenly hot messages fall on the hot partitions.")
+    public double zipf = 1.0;
+
+    @Option(
+            names = "--quiet-share",
+            paramLabel = "FRACTION",
+            description = "The messages that quiet tenants send, one to a request.")
+    public double quietShare = 0.03;
+
+    @Option(
+            names = "--even",
+            paramLabel = "BATCH",
+            description = "Instead, spread all traffic evenly over all partitions, BATCH messages to a request.")
+    public int evenBatch;
+
+    @Option(names = "--message-size", paramLabel = "BYTES", description = "The size of each value.")
+    public int messageBytes = 1024;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Decides the payloads and when messages are due.")
+    public long seed = 1;
+
+    @Option(
+            names = "--hot-retention",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "retention.ms of new hot topics.")
+    public Duration hotRetention = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--quiet-retention",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "retention.ms of new quiet topics.")
+    public Duration quietRetention = Duration.ofDays(7);
+
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description = "From this process to each node. Half of them long-poll.")
+    public int connections = 64;
+
+    @Option(
+            names = "--hot-clients",
+            paramLabel = "N",
+            description = "The producer and consumer pairs, among those connections, that carry hot tenants.")
+    public int hotClients = 8;
+
+    @Option(
+            names = "--stock-tenants",
+            paramLabel = "N",
+            description = "Quiet tenants that use Apache Kafka's Java producer and consumer.")
+    public int stockTenants = 4;
+
+    @Option(
+            names = "--linger",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "The longest that a hot message waits for company.")
+    public Duration linger = Duration.ofMillis(5);
+
+    @Option(names = "--batch-size", paramLabel = "BYTES", description = "The most that a hot batch grows to.")
+    public int batchBytes = 256 * 1024;
+
+    @Option(
+            names = "--request-timeout",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "How long a client waits for a silent node.")
+    public Duration requestTimeout = Duration.ofSeconds(30);
+
+    @Option(
+            names = "--retry-backoff",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "The pause between looks for a lost leader.")
+    public Duration retryBackoff = Duration.ofMillis(100);
+
+    @Option(
+            names = "--fetch-wait",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "The length of a long poll.")
+    public Duration fetchWait = Duration.ofMillis(500);
+
+    @Option(
+            names = "--threads",
+            paramLabel = "N",
+            description = "Threads that generate load. They don't change the workload.")
+    public int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+    @Option(
+            names = "--shard",
+            paramLabel = "I/N",
+            description = "Be the Ith of N generators, from 0, each with its own partitions and its part of --rate.")
+    public String shard = "0/1";
+
+    public int shardIndex() {
+        return Integer.parseInt(shard.substring(0, shard.indexOf('/')));
+    }
+
+    public int shardCount() {
+        return Integer.parseInt(shard.substring(shard.indexOf('/') + 1));
+    }
+
+    public List<InetSocketAddress> bootstrapAddresses() {
+        return Arrays.stream(bootstrap.split(",", -1))
+                .map(node -> new InetSocketAddress(
+                        node.substring(0, node.lastIndexOf(':')),
+                        Integer.parseInt(node.substring(node.lastIndexOf(':') + 1))))
+                .toList();
+    }
+
+    /** Refuses options that make no sense, by name. */
+    public void validate() {
+        require(bootstrap.matches("[^,]+:\\d{1,5}(,[^,]+:\\d{1,5})*"), "--bootstrap must be HOST:PORT,...");
+        require(
+                shard.matches("\\d{1,4}/\\d{1,4}") && shardIndex() < shardCount(),
+                "--shard must be I/N, with I from 0 to N-1");
+        require(partitions > 0, "--partitions must be positive");
+        require(tenants >= 0 && tenants <= partitions, "--tenants must be between 0 and --partitions");
+        require(
+                hotPartitions >= 0 && stockTenants >= 0 && evenBatch >= 0,
+                "--hot-partitions, --stock-tenants and --even can't be negative");
+        require(quietShare > 0 && quietShare <= 1, "--quiet-share must be above 0 and at most 1");
+        require(messageBytes >= Payloads.MIN_BYTES, "--message-size must be at least " + Payloads.MIN_BYTES);
+        require(
+                hotClients > 0 && connections / 2 > hotClients,
+                "--connections must be at least 2 more than twice --hot-clients, which must be positive");
+        require(fetchWait.compareTo(requestTimeout) < 0, "--fetch-wait must be less than --request-timeout");
+        require(threads > 0, "--threads must be positive");
+    }
+
+    public static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new BenchException(message);
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package quire.bench.wire;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** The calls that set a run up. Each waits, and retries on other brokers until its patience runs out. */
+public final class Cluster {
+    /** Kafka refuses a request that would write more than 10,000 metadata records. */
+    private static final int PARTITIONS_PER_CREATE = 2_500;
+
+    public record Topic(String name, int partitions, Duration retention) {}
+
+    private final Caller caller;
+    private final Duration patience;
+    private final AtomicInteger turn = new AtomicInteger();
+    private volatile List<InetSocketAddress> addresses;
+
+    public Cluster(Caller caller, List<InetSocketAddress> bootstrap, Duration patience) {
+        this.caller = caller;
+        this.addresses = bootstrap;
+        this.patience = patience;
+    }
+
+    /** Checks that the cluster speaks our versions, and returns its brokers by id. */
+    public Map<Integer, InetSocketAddress> discover() {
+        var hello = new ApiVersionsRequestData()
+                .setClientSoftwareName("quire-bench")
+                .setClientSoftwareVersion("1");
+        var apis = retry(
+                        "reach " + addresses,
+                        Duration.ofSeconds(10),
+                        broker -> caller.call(broker, hello, new ApiVersionsResponseData()))
+                .apiKeys();
+        for (ApiKeys api : List.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.METADATA, ApiKeys.LIST_OFFSETS)) {
+            var offered = apis.find(api.id);
+            if (offered == null || offered.maxVersion() < Versions.of(api)) {
+                throw new BenchException("the broker lacks %s version %d, which Kafka has had since 4.1"
+                        .formatted(api.name, Versions.of(api)));
+            }
+        }
+        var brokers = brokersOf(metadata(List.of()));
+        addresses = List.copyOf(brokers.values());
+        return brokers;
+    }
+
+    /** Describes the named topics, or all of them if given null. */
+    public MetadataResponseData metadata(@Nullable List<String> topics) {
+        var request = metadataRequest(topics);
+        return retry(
+                "read metadata",
+                patience,
+                broker -> caller.call(broker, request, new MetadataResponseData())
+                        .filter(answer -> !answer.brokers().isEmpty()));
+    }
+
+    public static MetadataRequestData metadataRequest(@Nullable List<String> topics) {
+        return new MetadataRequestData()
+                .setAllowAutoTopicCreation(false)
+                .setTopics(
+                        topics == null
+                                ? null
+                                : topics.stream()
+                                        .map(name -> new MetadataRequestTopic().setName(name))
+                                        .toList());
+    }
+
+    public static Map<Integer, InetSocketAddress> brokersOf(MetadataResponseData metadata) {
+        Map<Integer, InetSocketAddress> brokers = new TreeMap<>();
+        metadata.brokers()
+                .forEach(broker -> brokers.put(broker.nodeId(), new InetSocketAddress(broker.host(), broker.port())));
+        return brokers;
+    }
+
+    /** Creates those of the topics that don't exist, with three replicas, and returns how many that was. */
+    public int create(List<Topic> topics) {
+        int created = 0;
+        for (int from = 0; from < topics.size(); ) {
+            Map<String, Topic> batch = new LinkedHashMap<>();
+            for (int partitions = 0; from < topics.size() && partitions < PARTITIONS_PER_CREATE; from++) {
+                batch.put(topics.get(from).name, topics.get(from));
+                partitions += topics.get(from).partitions;
+            }
+            var fresh = new AtomicInteger();
+            retry(
+                    "create topics",
+                    patience,
+                    broker -> caller.call(broker, createRequest(batch.values()), new CreateTopicsResponseData())
+                            .filter(answer -> {
+                                for (var result : answer.topics()) {
+                                    Errors error = Errors.forCode(result.errorCode());
+                                    if (error == Errors.NONE || error == Errors.TOPIC_ALREADY_EXISTS) {
+                                        batch.remove(result.name());
+                                        fresh.addAndGet(error == Errors.NONE ? 1 : 0);
+                                    } else {
+                                        requireRetriable(
+                                                error,
+                                                "create topic " + result.name() + " (" + result.errorMessage() + ")");
+                                    }
+                                }
+                                return batch.isEmpty();
+                            }));
+            created += fresh.get();
+        }
+        return created;
+    }
+
+    private static CreateTopicsRequestData createRequest(Collection<Topic> topics) {
+        var request = new CreateTopicsRequestData().setTimeoutMs(60_000);
+        for (Topic topic : topics) {
+            var wanted = new CreatableTopic()
+                    .setName(topic.name)
+                    .setNumPartitions(topic.partitions)
+                    .setReplicationFactor((short) 3);
+            wanted.configs()
+                    .add(new CreatableTopicConfig()
+                            .setName("retention.ms")
+                            .setValue(Long.toString(topic.retention.toMillis())));
+            request.topics().add(wanted);
+        }
+        return request;
+    }
+
+    public long newProducerId() {
+        var request =
+                new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(Integer.MAX_VALUE);
+        return retry(
+                        "get a producer id",
+                        patience,
+                        broker -> caller.call(broker, request, new InitProducerIdResponseData())
+                                .filter(answer -> succeeded(answer.errorCode(), "get a producer id")))
+                .producerId();
+    }
+
+    /** True for success and false for an error worth retrying. Any other error ends the run. */
+    public static boolean succeeded(short errorCode, String action) {
+        if (errorCode != 0) {
+            requireRetriable(Errors.forCode(errorCode), action);
+        }
+        return errorCode == 0;
+    }
+
+    private static void requireRetriable(Errors error, String action) {
+        if (!(error.exception() instanceof RetriableException)) {
+            throw new BenchException("could not " + action + ": " + error);
+        }
+    }
+
+    /** Tries the brokers in turn until one gives an answer. */
+    public <T> T retry(String action, Duration limit, Function<InetSocketAddress, Optional<T>> attempt) {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (true) {
+            List<InetSocketAddress> known = addresses;
+            Optional<T> answer = attempt.apply(known.get(Math.floorMod(turn.getAndIncrement(), known.size())));
+            if (answer.isPresent()) {
+                return answer.get();
+            }
+            if (System.nanoTime() - deadline > 0) {
+                throw new BenchException("could not " + action + " within " + limit.toSeconds() + " s");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        }
+    }
+}
