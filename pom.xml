@@ -27,6 +27,8 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- bin/build uses another, so that it can run during a build or test by hand. -->
+    <build.folder>target</build.folder>
     <!-- We use internal hooks of Kafka and Ratis. Upgrade them deliberately; tests cover each hook. -->
     <kafka.version>4.4.0</kafka.version>
     <ratis.version>3.3.0</ratis.version>
@@ -77,6 +79,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
@@ -99,6 +102,9 @@
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.4.2</version>
+        <configuration>
+          <archive><manifest><addDefaultImplementationEntries>true</addDefaultImplementationEntries></manifest></archive>
+        </configuration>
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
@@ -106,6 +112,9 @@
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <systemPropertyVariables>
+            <quire.launcher>${project.basedir}/../bin/quire</quire.launcher>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
       <plugin>

@@ -1,0 +1,120 @@
+package quire.cli;
+
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quire.model.Address;
+import quire.node.Settings;
+
+@Command(
+        name = "cluster",
+        description = "Run a cluster on this machine, one process to a node.",
+        subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
+final class ClusterCommand {
+    static final class Folder {
+        @Option(names = "--dir", paramLabel = "DIR", description = "The cluster's data and logs. Default: .quire.")
+        Path dir = Path.of(LocalLayout.DEFAULT_DIR);
+    }
+
+    @Command(
+            name = "up",
+            description = "Start a cluster, or the stopped nodes of the one in DIR, and wait until all are ready.",
+            footer = """
+
+                    Examples:
+                      quire cluster up
+                      JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set journals=300""")
+    static final class Up implements Runnable {
+        @Option(names = "--nodes", paramLabel = "N", description = "Default: 3, which is the least.")
+        @Nullable
+        Integer nodes;
+
+        @Option(
+                names = "--port",
+                paramLabel = "P",
+                description = "Each node takes four ports, from here up. Default: 9092.")
+        @Nullable
+        Integer port;
+
+        @Option(
+                names = "--set",
+                paramLabel = "KEY=VALUE",
+                description = "A setting for every node; see `quire settings`.")
+        Map<String, String> settings = new LinkedHashMap<>();
+
+        @Mixin
+        Folder folder;
+
+        @Mixin
+        Output output;
+
+        record Started(String bootstrap, String console, List<Running> nodes) {}
+
+        record Running(int id, String address, long pid, String log) {}
+
+        @Override
+        public void run() {
+            LocalLayout layout = layout();
+            System.err.println("Starting " + layout.nodes() + " nodes in " + folder.dir + " ...");
+            List<Running> running = LocalCluster.start(layout).nodes().stream()
+                    .map(node -> new Running(
+                            node.id(),
+                            layout.address(node.id()).toString(),
+                            node.pid(),
+                            layout.log(node.id()).toString()))
+                    .toList();
+            Address first = layout.address(1);
+            var started =
+                    new Started(layout.bootstrap(), "http://" + first.host() + ":" + first.httpPort() + "/", running);
+            output.print(started, () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console());
+        }
+
+        private LocalLayout layout() {
+            LocalLayout before = LocalLayout.read(folder.dir)
+                    .orElseGet(() -> LocalLayout.of(
+                                    folder.dir,
+                                    Objects.requireNonNullElse(nodes, 3),
+                                    Objects.requireNonNullElse(port, 9092))
+                            .set(Settings.TOPICS_AUTO_CREATE.key(), true));
+            int count = Objects.requireNonNullElse(nodes, before.nodes());
+            if (count < before.nodes() || (port != null && port != before.port())) {
+                throw new CommandFailure(
+                        "%s holds a cluster of %d nodes from port %d; delete it or choose another --dir"
+                                .formatted(folder.dir, before.nodes(), before.port()));
+            }
+            LocalLayout layout = before.withNodes(count);
+            for (Map.Entry<String, String> setting : settings.entrySet()) {
+                layout = layout.set(setting.getKey(), setting.getValue());
+            }
+            return layout;
+        }
+    }
+
+    @Command(
+            name = "down",
+            description = "Stop the cluster in DIR. Its data stays, and `up` starts it again.",
+            footer = "%nExample:%n  quire cluster down && rm -r .quire")
+    static final class Down implements Runnable {
+        @Mixin
+        Folder folder;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            LocalCluster cluster = LocalCluster.open(folder.dir);
+            long running = cluster.nodes().stream().filter(LocalNode::isRunning).count();
+            cluster.stop();
+            output.print(
+                    Map.of("stopped", running),
+                    () -> "Stopped " + running + " nodes. Their data is in " + folder.dir + ".");
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package quire.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "consume", description = "Print a topic's messages, one to a line.", footer = """
+
+        Examples:
+          quire consume acme.orders --until-end
+          quire consume acme.orders --partition 2 --from 1000 --count 5 --json
+          quire consume acme.orders --group acme.billing""")
+final class ConsumeCommand implements Runnable {
+    private static final Duration POLL = Duration.ofMillis(200);
+
+    @Parameters(paramLabel = "TOPIC")
+    String topic;
+
+    @Option(
+            names = {"-p", "--partition"},
+            paramLabel = "N",
+            description = "Default: all.")
+    @Nullable
+    Integer partition;
+
+    @Option(names = "--from", paramLabel = "start|end|OFFSET", description = "Where to begin. Default: start.")
+    String from = "start";
+
+    @Option(
+            names = {"-g", "--group"},
+            paramLabel = "GROUP",
+            description = "Join this group, resume from its offsets and commit what is printed.")
+    @Nullable
+    String group;
+
+    @Option(
+            names = {"-n", "--count"},
+            paramLabel = "N",
+            description = "Stop after this many messages.")
+    long remaining = Long.MAX_VALUE;
+
+    @Option(
+            names = {"-e", "--until-end"},
+            description = "Stop at the topic's present end, instead of waiting for more.")
+    boolean untilEnd;
+
+    @Option(names = "--json", description = "Print each message as JSON, with its key and offset.")
+    boolean json;
+
+    @Mixin
+    KafkaClients clients;
+
+    @Override
+    public void run() {
+        boolean fromOffset = from.matches("\\d{1,18}");
+        if (!fromOffset && !from.equals("start") && !from.equals("end")) {
+            throw new CommandFailure(
+                    CommandFailure.MISUSED, "--from takes start, end or an offset, not '" + from + "'");
+        }
+        if (group != null && (fromOffset || partition != null)) {
+            throw new CommandFailure(
+                    CommandFailure.MISUSED,
+                    "a group chooses its own partitions and offsets; leave out --group or those");
+        }
+        try (Consumer<byte[], byte[]> consumer = clients.consumer(consumerSettings(fromOffset))) {
+            List<TopicPartition> partitions = partitions(consumer);
+            Map<TopicPartition, Long> ends = untilEnd ? consumer.endOffsets(partitions) : Map.of();
+            if (group != null) {
+                consumer.subscribe(List.of(topic));
+            } else {
+                consumer.assign(partitions);
+            }
+            if (fromOffset) {
+                partitions.forEach(each -> consumer.seek(each, Long.parseLong(from)));
+            }
+            printUntil(ends, consumer);
+        }
+    }
+
+    private Map<String, Object> consumerSettings(boolean fromOffset) {
+        var settings = new HashMap<String, Object>();
+        settings.put("enable.auto.commit", false);
+        settings.put("auto.offset.reset", fromOffset ? "none" : from.equals("end") ? "latest" : "earliest");
+        // Closing a consumer waits for the fetches that it has outstanding.
+        settings.put("fetch.max.wait.ms", (int) POLL.toMillis());
+        if (group != null) {
+            settings.put("group.id", group);
+        }
+        return settings;
+    }
+
+    private List<TopicPartition> partitions(Consumer<?, ?> consumer) {
+        List<TopicPartition> found = consumer.partitionsFor(topic).stream()
+                .filter(info -> partition == null || partition == info.partition())
+                .map(info -> new TopicPartition(topic, info.partition()))
+                .toList();
+        if (found.isEmpty()) {
+            throw partition == null
+                    ? KafkaClients.noSuchTopic(topic)
+                    : new CommandFailure("there is no partition " + partition + " of " + topic);
+        }
+        return found;
+    }
+
+    private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer) {
+        var out = new PrintStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+        while (remaining > 0 && !(untilEnd && hasReached(ends, consumer))) {
+            var printed = new HashMap<TopicPartition, OffsetAndMetadata>();
+            for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
+                if (remaining-- <= 0) {
+                    break;
+                }
+                out.writeBytes(line(message));
+                out.write('\n');
+                printed.put(
+                        new TopicPartition(topic, message.partition()), new OffsetAndMetadata(message.offset() + 1));
+            }
+            // This flushes, and tells when a reader such as `head` has had enough.
+            if (out.checkError()) {
+                return;
+            }
+            if (group != null && !printed.isEmpty()) {
+                consumer.commitSync(printed);
+            }
+        }
+    }
+
+    private static boolean hasReached(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
+        return !consumer.assignment().isEmpty()
+                && consumer.assignment().stream()
+                        .allMatch(each -> consumer.position(each) >= ends.getOrDefault(each, 0L));
+    }
+
+    private byte[] line(ConsumerRecord<byte[], byte[]> message) {
+        if (!json) {
+            return message.value() == null ? new byte[0] : message.value();
+        }
+        ObjectNode line = JsonNodeFactory.instance
+                .objectNode()
+                .put("partition", message.partition())
+                .put("offset", message.offset())
+                .put("timestamp", message.timestamp())
+                .put("key", message.key() == null ? null : new String(message.key(), UTF_8))
+                .put("value", message.value() == null ? null : new String(message.value(), UTF_8));
+        return line.toString().getBytes(UTF_8);
+    }
+}

@@ -1,0 +1,108 @@
+package quire.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "produce",
+        description = "Send each line of stdin as a message. Succeeds only if all are acknowledged.",
+        footer = """
+
+                Examples:
+                  echo hello | quire produce acme.orders
+                  quire produce acme.orders --key-separator : < keyed-lines.txt""")
+final class ProduceCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "TOPIC")
+    String topic;
+
+    @Option(
+            names = {"-p", "--partition"},
+            paramLabel = "N",
+            description = "Default: by key, or any.")
+    @Nullable
+    Integer partition;
+
+    @Option(
+            names = "--key-separator",
+            paramLabel = "TEXT",
+            description = "What comes before this in a line is the key.")
+    @Nullable
+    String keySeparator;
+
+    @Mixin
+    KafkaClients clients;
+
+    @Mixin
+    Output output;
+
+    private final AtomicLong acknowledged = new AtomicLong();
+    private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+
+    @Override
+    public Integer call() throws IOException {
+        Producer<byte[], byte[]> producer = clients.producer();
+        try {
+            checkDestination(producer);
+            sendLines(producer);
+            producer.flush();
+        } finally {
+            producer.close(Duration.ZERO);
+        }
+        Exception failure = firstFailure.get();
+        if (failure != null) {
+            throw new CommandFailure(acknowledged + " acknowledged, but a message failed: " + failure.getMessage());
+        }
+        output.print(
+                Map.of("topic", topic, "acknowledged", acknowledged.get()),
+                () -> "Sent " + acknowledged + (acknowledged.get() == 1 ? " message" : " messages") + " to " + topic
+                        + ".");
+        return 0;
+    }
+
+    private void checkDestination(Producer<byte[], byte[]> producer) {
+        try {
+            int count = producer.partitionsFor(topic).size();
+            if (partition != null && (partition < 0 || partition >= count)) {
+                throw new CommandFailure(topic + " has no partition " + partition + ": its last is " + (count - 1));
+            }
+        } catch (TimeoutException e) {
+            throw e.getCause() instanceof UnknownTopicOrPartitionException ? KafkaClients.noSuchTopic(topic) : e;
+        }
+    }
+
+    private void sendLines(Producer<byte[], byte[]> producer) throws IOException {
+        // Latin-1 has a character for every byte, so a line's bytes pass through whatever their encoding.
+        var lines = new BufferedReader(new InputStreamReader(System.in, ISO_8859_1));
+        String separator = keySeparator == null ? "" : new String(keySeparator.getBytes(UTF_8), ISO_8859_1);
+        for (String line; firstFailure.get() == null && (line = lines.readLine()) != null; ) {
+            int keyEnd = separator.isEmpty() ? -1 : line.indexOf(separator);
+            byte[] key = keyEnd < 0 ? null : line.substring(0, keyEnd).getBytes(ISO_8859_1);
+            String value = keyEnd < 0 ? line : line.substring(keyEnd + separator.length());
+            producer.send(new ProducerRecord<>(topic, partition, key, value.getBytes(ISO_8859_1)), (_, failure) -> {
+                if (failure == null) {
+                    acknowledged.incrementAndGet();
+                } else {
+                    firstFailure.compareAndSet(null, failure);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,14 @@
+<configuration>
+  <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level %msg%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="quire" level="${QUIRE_LOG:-info}"/>
+  <!-- Libraries warn, with stack traces, of every peer that goes away. Quire says that itself, once. -->
+  <root level="${QUIRE_LIBRARY_LOG:-error}">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>

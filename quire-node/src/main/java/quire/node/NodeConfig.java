@@ -1,0 +1,90 @@
+package quire.node;
+
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quire.model.Address;
+
+/**
+ * All that a node is told when it starts. Making one that can't work throws {@link InvalidConfigException}.
+ *
+ * @param address what it advertises
+ * @param controllers the founding controllers, by node id
+ */
+public record NodeConfig(
+        int id, Path data, Address address, SortedMap<Integer, Address> controllers, Settings settings) {
+    private static final Pattern CONTROLLER = Pattern.compile("(\\d{1,9})@(.+):(\\d{1,5})");
+    private static final int HIGHEST_PORT = 65_535;
+
+    public NodeConfig {
+        controllers = Collections.unmodifiableSortedMap(new TreeMap<>(controllers));
+        require(id >= 0, "--id must not be negative");
+        requirePorts("--port", address);
+        controllers.values().forEach(controller -> requirePorts("a port in --controllers", controller));
+        require(
+                controllers.size() == 3 || controllers.size() == 5,
+                "--controllers must list 3 or 5 nodes, not " + controllers.size());
+        require(Set.copyOf(controllers.values()).size() == controllers.size(), "--controllers lists an address twice");
+        Address listed = controllers.getOrDefault(id, address);
+        require(
+                listed.port() == address.port(),
+                "--controllers has node " + id + " on port " + listed.port() + ", but --port is " + address.port());
+        require(
+                !settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()),
+                address.host() + " is not a loopback address, and nothing authenticates clients or nodes;"
+                        + " if the network is trusted, add --set auth=none");
+    }
+
+    /** Reads {@code ID@HOST:PORT,...}. */
+    public static SortedMap<Integer, Address> parseControllers(String list) {
+        var controllers = new TreeMap<Integer, Address>();
+        for (String item : list.split(",")) {
+            Matcher parts = CONTROLLER.matcher(item.strip());
+            require(parts.matches(), "--controllers takes ID@HOST:PORT, not '" + item + "'");
+            int id = Integer.parseInt(parts.group(1));
+            var address = new Address(parts.group(2), Integer.parseInt(parts.group(3)));
+            require(controllers.put(id, address) == null, "--controllers lists node " + id + " twice");
+        }
+        return controllers;
+    }
+
+    /** Where all four ports listen. */
+    public String bindHost() {
+        String bind = settings.get(Settings.BIND);
+        if (!bind.isEmpty()) {
+            return bind;
+        }
+        return isLoopback(address.host()) ? address.host() : "0.0.0.0";
+    }
+
+    public boolean isController() {
+        return controllers.containsKey(id);
+    }
+
+    private static boolean isLoopback(String host) {
+        try {
+            return InetAddress.getByName(host).isLoopbackAddress();
+        } catch (UnknownHostException e) {
+            // An orchestrator may publish a node's name only after the node has started.
+            return false;
+        }
+    }
+
+    private static void requirePorts(String what, Address address) {
+        require(
+                address.port() > 0 && address.port() <= HIGHEST_PORT - 3,
+                what + " must be from 1 to " + (HIGHEST_PORT - 3) + ", since a node owns the next three too");
+    }
+
+    private static void require(boolean condition, String otherwise) {
+        if (!condition) {
+            throw new InvalidConfigException(otherwise);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package quire.node;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import quire.model.Topic;
+
+/**
+ * Every setting of a node, and the values that one node was given. After adding one, regenerate the reference with
+ * {@code bin/quire settings > docs/configuration.md}.
+ */
+public final class Settings {
+    private static final SortedMap<String, Setting<?>> KNOWN = new TreeMap<>();
+
+    public static final Setting<String> BIND = define(Setting.text(
+            "bind",
+            "",
+            "The address to listen on. If unset, a loopback `--host` is bound as given, and any other listens on all"
+                    + " interfaces."));
+
+    public static final Setting<String> AUTH = define(Setting.choice(
+            "auth",
+            "",
+            List.of("none"),
+            "Quire doesn't authenticate yet. Unless `--host` is a loopback address, a node starts only with `none`,"
+                    + " by which you accept that whoever reaches its ports can read, write and administer."));
+
+    public static final Setting<String> RACK = define(Setting.text(
+            "rack", "", "The node's rack or zone. A journal's replicas go to different racks where they can."));
+
+    public static final Setting<Integer> JOURNALS = define(Setting.integer(
+            "journals",
+            0,
+            0,
+            10_000,
+            "How many journals the cluster spreads its partitions over; 0 goes by the number of nodes. Partitions stay"
+                    + " where they were put, so set it to ten for each node that you expect to have."));
+
+    public static final Setting<Boolean> TOPICS_AUTO_CREATE = define(Setting.flag(
+            "topics.auto.create",
+            false,
+            "Creates a topic when a client first asks for it. `quire cluster up` turns this on."));
+
+    public static final Setting<Integer> TOPICS_DEFAULT_PARTITIONS = define(Setting.integer(
+            "topics.default.partitions",
+            1,
+            1,
+            Topic.MAX_PARTITIONS,
+            "The partitions of a topic whose creator didn't say how many."));
+
+    public static final Settings DEFAULTS = new Settings(Map.of());
+
+    private final Map<Setting<?>, Object> values;
+
+    private Settings(Map<Setting<?>, Object> values) {
+        this.values = values;
+    }
+
+    /** In order of their keys. */
+    public static Collection<Setting<?>> known() {
+        return List.copyOf(KNOWN.values());
+    }
+
+    @SuppressWarnings("unchecked") // Each value came from its own setting's parser.
+    public <T> T get(Setting<T> setting) {
+        return (T) values.getOrDefault(setting, setting.defaultValue());
+    }
+
+    /** @throws InvalidConfigException naming the first setting that is unknown or invalid */
+    public Settings with(Map<String, String> overrides) {
+        var merged = new HashMap<>(values);
+        new TreeMap<>(overrides).forEach((key, text) -> {
+            Setting<?> setting = KNOWN.get(key);
+            if (setting == null) {
+                throw new InvalidConfigException("unknown setting '" + key + "'; `quire settings` lists them all");
+            }
+            merged.put(setting, setting.parse(text.strip()));
+        });
+        return new Settings(merged);
+    }
+
+    /** The same from a file of {@code key=value} lines. */
+    public Settings withFile(Path file) {
+        var properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        } catch (NoSuchFileException e) {
+            throw new InvalidConfigException("there is no settings file " + file);
+        } catch (IOException | IllegalArgumentException e) {
+            throw new InvalidConfigException("can't read the settings file " + file + ": " + e);
+        }
+        var overrides = new HashMap<String, String>();
+        properties.forEach((key, value) -> overrides.put((String) key, (String) value));
+        return with(overrides);
+    }
+
+    private static <T> Setting<T> define(Setting<T> setting) {
+        KNOWN.put(setting.key(), setting);
+        return setting;
+    }
+}

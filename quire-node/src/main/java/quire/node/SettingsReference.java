@@ -1,0 +1,34 @@
+package quire.node;
+
+/** The text of docs/configuration.md. */
+public final class SettingsReference {
+    private SettingsReference() {}
+
+    public static String markdown() {
+        var page = new StringBuilder("""
+                # Settings
+
+                <!-- Generated: bin/quire settings > docs/configuration.md -->
+
+                Give settings to `quire node` as `--set key=value`, or as `key=value` lines in the file that `--config`
+                names; `--set` wins. An unknown or invalid one stops start-up. They are read once, so a change needs a
+                restart. Apart from `bind` and `rack`, give every node the same ones.
+
+                JVM flags go in `JAVA_OPTS`. The heap is 1 GiB unless you size it there, and caches follow the heap.
+                `QUIRE_LOG=debug` logs more.
+
+                | key | default | accepts | meaning |
+                |---|---|---|---|
+                """);
+        for (Setting<?> setting : Settings.known()) {
+            String byDefault = setting.defaultValue().toString();
+            page.append("| `%s` | %s | %s | %s |\n"
+                    .formatted(
+                            setting.key(),
+                            byDefault.isEmpty() ? "unset" : "`" + byDefault + "`",
+                            setting.accepts(),
+                            setting.description()));
+        }
+        return page.toString();
+    }
+}
