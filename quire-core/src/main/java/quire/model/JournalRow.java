@@ -45,6 +45,12 @@ public record JournalRow(
         return null;
     }
 
+    /** Whether a node still has the disk with which it was last in sync, as far as it can tell. */
+    public boolean hasDiskOf(Member restarted) {
+        Member member = memberOn(restarted.node());
+        return member != null && member.disk() == restarted.disk();
+    }
+
     public JournalRow withLeader(int newLeader) {
         return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch);
     }

@@ -1,0 +1,75 @@
+package quire.broker;
+
+import java.util.List;
+import quire.storage.Store;
+
+/**
+ * How one node's engine stands, for operators. Its size follows the number of journals, never of partitions.
+ *
+ * @param notReady why the node isn't in sync on all its journals; empty if it is
+ * @param busiestTenants a bounded list, over the last few seconds
+ * @param events the latest changes of leader and liveness in the whole cluster, oldest first
+ */
+public record BrokerStatus(
+        Standing standing,
+        List<String> notReady,
+        Store.Space space,
+        List<ReplicaStatus> replicas,
+        Counters counters,
+        List<TenantLoad> busiestTenants,
+        List<Event> events) {
+    public enum Role {
+        LEADER,
+        /** Elected, but the start of its epoch isn't committed yet. */
+        STARTING_LEADER,
+        FOLLOWER,
+        CATCHING_UP,
+        /** Too far behind for the journal's tail, so copying partitions. */
+        COPYING,
+        LEADERLESS
+    }
+
+    /**
+     * @param waitingFor why the journal takes no writes, and for whom; empty if it takes them
+     * @param lagEntries on a leader, how far its slowest follower is behind
+     * @param partitions those that have ever been written to
+     */
+    public record ReplicaStatus(
+            int journal,
+            Role role,
+            int epoch,
+            long committedEnd,
+            long end,
+            long lagEntries,
+            int partitions,
+            int producers,
+            String waitingFor) {}
+
+    /**
+     * Totals since the node started.
+     *
+     * @param takeovers how often this node became a journal's leader
+     * @param takeoverMillis the time from each election to serving, added up
+     * @param ackLatency how many acknowledgements took under 2^i microseconds, but not under half that
+     * @param replicationMessages sent to other nodes
+     */
+    public record Counters(
+            long batches,
+            long messages,
+            long bytes,
+            long refusals,
+            long takeovers,
+            long takeoverMillis,
+            long inSyncChanges,
+            long replicationMessages,
+            long copiedBytes,
+            long metadataCommits,
+            long metadataBytes,
+            long ackMicros,
+            List<Long> ackLatency) {}
+
+    public record TenantLoad(String tenant, long bytesPerSecond) {}
+
+    /** @param agoMillis how long before this status it happened */
+    public record Event(long agoMillis, String text) {}
+}

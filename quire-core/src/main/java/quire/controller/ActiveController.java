@@ -1,0 +1,265 @@
+package quire.controller;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.ControlMessage.AboutJournal;
+import quire.controller.ControlMessage.AdminReply;
+import quire.controller.ControlMessage.AdminRequest;
+import quire.controller.ControlMessage.Commit;
+import quire.controller.ControlMessage.Hello;
+import quire.controller.ControlMessage.Ping;
+import quire.controller.ControlMessage.Pong;
+import quire.controller.ControlMessage.Yield;
+import quire.model.AdminResult;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.JournalRequest;
+import quire.model.Member;
+import quire.model.Network;
+import quire.model.NodeInfo;
+import quire.model.Ticks;
+
+/**
+ * The controller for one term of the quorum. It has one commit in flight at most; whatever arrives meanwhile is decided
+ * together, on the committed state, and becomes the next. Nodes repeat their requests, so nothing here need survive.
+ */
+final class ActiveController {
+    private static final Logger LOG = LoggerFactory.getLogger(ActiveController.class);
+    private static final int PING_TICKS = 2;
+    private static final int BALANCE_TICKS = Ticks.PER_SECOND;
+    private static final int COMMANDS_PER_COMMIT = 5_000;
+
+    private record From<T>(Member member, T message) {}
+
+    private final ControllerConfig config;
+    private final long term;
+    private final long clusterId;
+    private final ClusterState state;
+    private final Quorum quorum;
+    private final Network network;
+    private final Executor thread;
+    private final FailureDetector detector;
+    private final Elections elections;
+    private final LeaderBalancer balancer;
+    private final ReplicaMover mover;
+    private final Map<Integer, From<Hello>> hellos = new TreeMap<>();
+    private final Set<From<JournalRequest>> journalRequests = new LinkedHashSet<>();
+    private final ArrayDeque<From<AdminRequest>> adminRequests = new ArrayDeque<>();
+    private long tick;
+    private boolean balanceDue;
+    private boolean decisionDue = true;
+    private boolean busy;
+    private boolean retired;
+    private byte[] lastCommitted = new byte[0];
+
+    ActiveController(
+            ControllerConfig config,
+            long term,
+            long clusterId,
+            ClusterState state,
+            Quorum quorum,
+            Network network,
+            Executor thread) {
+        this.config = config;
+        this.term = term;
+        this.clusterId = clusterId;
+        this.state = state;
+        this.quorum = quorum;
+        this.network = network;
+        this.thread = thread;
+        this.detector = new FailureDetector(config);
+        this.elections = new Elections(detector);
+        this.balancer = new LeaderBalancer(detector);
+        this.mover = new ReplicaMover(detector);
+    }
+
+    void retire() {
+        retired = true;
+    }
+
+    void receive(Member from, ControlMessage.ToController message) {
+        NodeInfo node = state.topology().node(from.node());
+        if (node == null || !node.member().equals(from)) {
+            if (message instanceof Hello hello && (hello.clusterId() == 0 || hello.clusterId() == clusterId)) {
+                hellos.put(from.node(), new From<>(from, hello));
+                decideSoon();
+            }
+            return;
+        }
+        switch (message) {
+            case Pong(boolean stopping, var loads) -> {
+                detector.answered(node, stopping);
+                balancer.report(node.id(), loads, state.topology());
+                if (stopping && node.liveness() == NodeInfo.Liveness.LIVE) {
+                    decideSoon();
+                }
+            }
+            case AboutJournal(JournalRequest request) -> {
+                journalRequests.add(new From<>(from, request));
+                decideSoon();
+            }
+            case AdminRequest request -> {
+                adminRequests.add(new From<>(from, request));
+                decideSoon();
+            }
+            default -> {}
+        }
+    }
+
+    void connectionRefused(int id) {
+        NodeInfo node = state.topology().node(id);
+        if (node != null && node.isRunning()) {
+            detector.refused(node);
+            decideSoon();
+        }
+    }
+
+    void tick() {
+        detector.tick();
+        if (tick % PING_TICKS == 0) {
+            Ping ping = new Ping(clusterId, term, state.version());
+            state.topology().nodes().keySet().forEach(node -> network.send(node, ping));
+        }
+        tick++;
+        balanceDue |= tick % BALANCE_TICKS == 0;
+        if (balanceDue
+                || decisionDue
+                || !detector.verdicts(state.topology().nodes().values()).isEmpty()) {
+            decisionDue = true;
+            decide();
+        }
+    }
+
+    void committed(byte[] changeSet) {
+        lastCommitted = changeSet;
+        Commit commit = new Commit(changeSet);
+        state.topology().nodes().values().stream()
+                .filter(NodeInfo::isRunning)
+                .forEach(node -> network.send(node.id(), commit));
+    }
+
+    /** Lets the messages that have already arrived join the same commit. */
+    private void decideSoon() {
+        if (!decisionDue) {
+            decisionDue = true;
+            thread.execute(this::decide);
+        }
+    }
+
+    private void decide() {
+        if (busy || retired || !decisionDue) {
+            return;
+        }
+        decisionDue = false;
+        Draft draft = new Draft(state.topology());
+        if (state.clusterId() == 0) {
+            draft.add(new Change.Founded(clusterId));
+        }
+        decideLiveness(draft);
+        journalRequests.forEach(request -> elections.handle(request.member(), request.message(), draft));
+        journalRequests.clear();
+        elections.fillVacancies(draft);
+        if (balanceDue) {
+            balanceDue = false;
+            balance(draft);
+        }
+        List<From<AdminReply>> replies = administer(draft);
+        commit(draft.changes(), replies);
+    }
+
+    private void decideLiveness(Draft draft) {
+        hellos.values().forEach(hello -> register(hello.member(), hello.message(), draft));
+        hellos.clear();
+        for (NodeInfo node : detector.verdicts(draft.nodes())) {
+            if (node.liveness() == NodeInfo.Liveness.LIVE) {
+                detector.putOnProbation(node.id());
+            }
+            draft.put(node);
+        }
+    }
+
+    private void register(Member member, Hello hello, Draft draft) {
+        NodeInfo known = draft.topology().node(member.node());
+        if (known != null && known.isRunning() && !known.address().equals(hello.address())) {
+            LOG.warn(
+                    "Not registering {} as node {}, which is running at {}",
+                    hello.address(),
+                    known.id(),
+                    known.address());
+            return;
+        }
+        draft.put(new NodeInfo(
+                member,
+                hello.address(),
+                hello.rack(),
+                NodeInfo.Liveness.LIVE,
+                known == null ? NodeInfo.Duty.NORMAL : known.duty()));
+        detector.putOnProbation(member.node());
+    }
+
+    private void balance(Draft draft) {
+        List<Yield> yields = new ArrayList<>(mover.advance(draft));
+        yields.addAll(balancer.plan(draft.topology()));
+        yields.forEach(request ->
+                network.send(draft.topology().journal(request.journal()).leader(), request));
+    }
+
+    private List<From<AdminReply>> administer(Draft draft) {
+        if (adminRequests.isEmpty()) {
+            return List.of();
+        }
+        Administration administration = new Administration(state, draft, elections, config);
+        List<From<AdminReply>> replies = new ArrayList<>();
+        for (int commands = 0; commands < COMMANDS_PER_COMMIT && !adminRequests.isEmpty(); ) {
+            From<AdminRequest> request = adminRequests.remove();
+            List<AdminResult> results = request.message().commands().stream()
+                    .map(administration::execute)
+                    .toList();
+            replies.add(new From<>(
+                    request.member(), new AdminReply(request.message().id(), 0, results)));
+            commands += results.size();
+        }
+        decisionDue = !adminRequests.isEmpty();
+        return replies;
+    }
+
+    private void commit(List<Change> changes, List<From<AdminReply>> replies) {
+        if (changes.isEmpty() && replies.isEmpty()) {
+            return;
+        }
+        busy = true;
+        long version = state.version() + (changes.isEmpty() ? 0 : 1);
+        byte[] changeSet = changes.isEmpty() ? lastCommitted : new ChangeSet(version, changes).encode();
+        // Even an answer that changes nothing is wrong if it comes from a deposed controller.
+        var done = changes.isEmpty() ? quorum.confirmLeadership() : quorum.append(changeSet);
+        done.whenCompleteAsync(
+                (_, failure) -> {
+                    busy = false;
+                    // An earlier proposal whose outcome was unknown may have taken this version instead.
+                    boolean tookEffect =
+                            failure == null && state.version() == version && Arrays.equals(lastCommitted, changeSet);
+                    if (tookEffect) {
+                        replies.forEach(reply -> network.send(
+                                reply.member().node(),
+                                new AdminReply(
+                                        reply.message().id(),
+                                        version,
+                                        reply.message().results())));
+                        decide();
+                    } else {
+                        decisionDue = true;
+                    }
+                },
+                thread);
+    }
+}

@@ -1,0 +1,65 @@
+package quire.controller;
+
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Change;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.MalformedException;
+import quire.model.NodeInfo;
+
+/** Carries out admin commands for one commit. */
+final class Administration {
+    private final Draft draft;
+    private final Elections elections;
+    private final CatalogEditor catalog;
+    private long nextProducerId;
+
+    Administration(ClusterState state, Draft draft, Elections elections, ControllerConfig config) {
+        this.draft = draft;
+        this.elections = elections;
+        this.catalog = new CatalogEditor(state.catalog(), draft, config.journals());
+        this.nextProducerId = state.nextProducerId();
+    }
+
+    AdminResult execute(AdminCommand command) {
+        try {
+            return switch (command) {
+                case AdminCommand.CreateTopic create -> catalog.create(create);
+                case AdminCommand.DeleteTopic(long number) -> catalog.delete(number);
+                case AdminCommand.GrowTopic grow -> catalog.grow(grow);
+                case AdminCommand.ConfigureTopic configure -> catalog.configure(configure);
+                case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);
+                case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
+                case AdminCommand.AcceptLoss(int journal) -> elections.acceptLoss(journal, draft);
+                case AdminCommand.Sync _ -> AdminResult.OK;
+            };
+        } catch (MalformedException e) {
+            return AdminResult.refused(Code.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private AdminResult reserveProducerIds(int count) {
+        long first = nextProducerId;
+        nextProducerId += Math.max(count, 0);
+        draft.add(new Change.ReserveProducerIds(nextProducerId));
+        return AdminResult.ok(first);
+    }
+
+    private AdminResult setDuty(int id, NodeInfo.Duty duty) {
+        NodeInfo node = draft.topology().node(id);
+        if (node == null) {
+            return AdminResult.refused(Code.NOT_FOUND, "there is no node " + id);
+        }
+        long staying = draft.nodes().stream()
+                .filter(other -> other.id() != id && other.duty() != NodeInfo.Duty.DECOMMISSION)
+                .count();
+        if (duty == NodeInfo.Duty.DECOMMISSION && staying < JournalRow.COPIES) {
+            return AdminResult.refused(
+                    Code.TOO_FEW_NODES, "a cluster needs three nodes; add one before decommissioning node " + id);
+        }
+        draft.put(node.with(duty));
+        return AdminResult.OK;
+    }
+}

@@ -1,0 +1,176 @@
+package quire.controller;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import quire.model.AdminCommand.ConfigureTopic;
+import quire.model.AdminCommand.CreateTopic;
+import quire.model.AdminCommand.GrowTopic;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Catalog;
+import quire.model.Change;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+
+/** Decides the catalog's changes for one commit, and finds new partitions their journals. */
+final class CatalogEditor {
+    private static final int JOURNALS_PER_NODE = 10;
+    private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
+    private static final int MAX_TOPIC_PARTITIONS = 200_000;
+
+    private record Home(int journal, int partitions) {}
+
+    private final Catalog catalog;
+    private final Draft draft;
+    private final int leastJournals;
+    private final Map<String, Topic> created = new HashMap<>();
+    private final Map<Long, Optional<Topic>> edited = new HashMap<>();
+    private final PriorityQueue<Home> homes =
+            new PriorityQueue<>(Comparator.comparingInt(Home::partitions).thenComparingInt(Home::journal));
+    private @Nullable Placement placement;
+    private long nextTopicNumber;
+    private long partitionCount;
+
+    CatalogEditor(Catalog catalog, Draft draft, int leastJournals) {
+        this.catalog = catalog;
+        this.draft = draft;
+        this.leastJournals = leastJournals;
+        this.nextTopicNumber = catalog.nextTopicNumber();
+        this.partitionCount = catalog.partitionCount();
+        draft.journals().forEach(row -> homes.add(new Home(row.id(), catalog.partitionsIn(row.id()))));
+    }
+
+    AdminResult create(CreateTopic command) {
+        Topic named = created.getOrDefault(command.name(), catalog.topic(command.name()));
+        if (named != null && current(named.number()) != null) {
+            boolean isRetry = named.id().getMostSignificantBits() == command.salt();
+            return isRetry
+                    ? AdminResult.ok(named.number())
+                    : AdminResult.refused(Code.ALREADY_EXISTS, "topic '" + command.name() + "' already exists");
+        }
+        AdminResult room = checkRoom(0, command.partitions());
+        if (!room.isOk()) {
+            return room;
+        }
+        boolean reborn = named != null || catalog.wasRecentlyDeleted(command.name());
+        Topic topic =
+                new Topic(command.name(), nextTopicNumber, command.salt(), reborn, new int[0], command.settings());
+        nextTopicNumber++;
+        created.put(topic.name(), topic);
+        return put(grown(topic, command.partitions()));
+    }
+
+    AdminResult delete(long number) {
+        if (current(number) != null) {
+            edited.put(number, Optional.empty());
+            draft.add(new Change.RemoveTopic(number));
+        }
+        return number < nextTopicNumber ? AdminResult.OK : notFound();
+    }
+
+    AdminResult grow(GrowTopic command) {
+        Topic topic = current(command.number());
+        if (topic == null) {
+            return notFound();
+        }
+        if (command.partitions() == topic.partitionCount()) {
+            return AdminResult.ok(topic.number());
+        }
+        AdminResult room = checkRoom(topic.partitionCount(), command.partitions());
+        return room.isOk() ? put(grown(topic, command.partitions())) : room;
+    }
+
+    AdminResult configure(ConfigureTopic command) {
+        Topic topic = current(command.number());
+        if (topic == null) {
+            return notFound();
+        }
+        Map<String, String> settings = new HashMap<>(topic.settings());
+        command.unset().forEach(settings::remove);
+        settings.putAll(command.set());
+        return put(topic.withSettings(settings));
+    }
+
+    private AdminResult checkRoom(int had, int wanted) {
+        if (wanted <= had || wanted > MAX_TOPIC_PARTITIONS) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "the topic can have from " + (had + 1) + " to " + MAX_TOPIC_PARTITIONS + " partitions");
+        }
+        if (partitionCount + wanted - had > MAX_CLUSTER_PARTITIONS) {
+            return AdminResult.refused(
+                    Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");
+        }
+        if (homes.isEmpty() && workers().size() < JournalRow.COPIES) {
+            return AdminResult.refused(
+                    Code.TOO_FEW_NODES,
+                    "a topic needs three running nodes, but there are "
+                            + workers().size());
+        }
+        return AdminResult.OK;
+    }
+
+    /** Takes the emptiest journals, each once before any twice, so that a topic's partitions are spread. */
+    private Topic grown(Topic topic, int partitions) {
+        int[] journals = new int[partitions];
+        List<Home> used = new ArrayList<>();
+        List<NodeInfo> workers = workers();
+        for (int index = 0; index < partitions; index++) {
+            if (index < topic.partitionCount()) {
+                journals[index] = topic.journalOf(index);
+                continue;
+            }
+            addJournalIfDue(workers);
+            if (homes.isEmpty()) {
+                homes.addAll(used);
+                used.clear();
+            }
+            Home home = homes.remove();
+            journals[index] = home.journal();
+            used.add(new Home(home.journal(), home.partitions() + 1));
+            partitionCount++;
+        }
+        homes.addAll(used);
+        return topic.withJournals(journals);
+    }
+
+    private void addJournalIfDue(List<NodeInfo> workers) {
+        int count = draft.topology().journals().size();
+        if (workers.size() >= JournalRow.COPIES
+                && count < Math.max(leastJournals, JOURNALS_PER_NODE * workers.size())) {
+            if (placement == null) {
+                placement = new Placement(draft.topology());
+            }
+            draft.put(placement.newJournal(count, workers));
+            homes.add(new Home(count, 0));
+        }
+    }
+
+    private List<NodeInfo> workers() {
+        return draft.topology().nodes().values().stream()
+                .filter(NodeInfo::takesWork)
+                .toList();
+    }
+
+    private @Nullable Topic current(long number) {
+        return edited.getOrDefault(number, Optional.ofNullable(catalog.topic(number)))
+                .orElse(null);
+    }
+
+    private AdminResult put(Topic topic) {
+        edited.put(topic.number(), Optional.of(topic));
+        draft.add(new Change.PutTopic(topic));
+        return AdminResult.ok(topic.number());
+    }
+
+    private static AdminResult notFound() {
+        return AdminResult.refused(Code.NOT_FOUND, "the topic doesn't exist");
+    }
+}

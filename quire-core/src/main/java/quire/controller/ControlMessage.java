@@ -1,0 +1,119 @@
+package quire.controller;
+
+import java.util.List;
+import quire.model.Address;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.JournalRequest;
+import quire.model.MalformedException;
+import quire.model.Message;
+
+/** Between a node and the controllers. */
+public sealed interface ControlMessage extends Message {
+    int FIRST_TAG = 32;
+
+    @Override
+    default Lane lane() {
+        return Lane.CONTROL;
+    }
+
+    /** Sent by a node, to be handled by the controller on the receiving node. */
+    sealed interface ToController extends ControlMessage {}
+
+    /** To every voter, from a node that isn't registered or hears no active controller. */
+    record Hello(long clusterId, Address address, String rack) implements ToController {}
+
+    /**
+     * The answer to a {@link Ping}.
+     *
+     * @param loads only of the journals that the node leads and that are busy
+     */
+    record Pong(boolean stopping, List<Load> loads) implements ToController {}
+
+    record Load(int journal, long costPerSecond) {}
+
+    /** Asks any voter for the metadata after a version. */
+    record Pull(long version) implements ToController {}
+
+    record AboutJournal(JournalRequest request) implements ToController {}
+
+    record AdminRequest(long id, List<AdminCommand> commands) implements ToController {}
+
+    /** A voter's answer to a {@link Hello}: how much metadata it has to give. */
+    record Offer(long clusterId, long version) implements ControlMessage {}
+
+    /** From the active controller. Liveness takes a round trip, so that a one-way cut counts as a cut. */
+    record Ping(long clusterId, long term, long version) implements ControlMessage {}
+
+    /** One commit, as it happens. */
+    record Commit(byte[] changeSet) implements ControlMessage {}
+
+    /** The answer to a {@link Pull}: the missing commits, or else a snapshot. */
+    record Backlog(byte[] snapshot, List<byte[]> changeSets) implements ControlMessage {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    /** Valid for the asking node once its metadata has reached the version. */
+    record AdminReply(long id, long version, List<AdminResult> results) implements ControlMessage {}
+
+    /** Asks a leader to finish what it has begun and then resign in favour of another member. */
+    record Yield(int journal, int epoch, int successor) implements ControlMessage {}
+
+    /** Lets a node that hears no controller find out whether it hears anybody. */
+    record Knock(boolean answer) implements ControlMessage {}
+
+    @Override
+    default void write(ByteWriter out) {
+        switch (this) {
+            case Hello m ->
+                m.address().write(out.int8(FIRST_TAG).int64(m.clusterId()).string(m.rack()));
+            case Pong m ->
+                out.int8(FIRST_TAG + 1)
+                        .bool(m.stopping())
+                        .list(m.loads(), (load, o) -> o.int32(load.journal()).int64(load.costPerSecond()));
+            case Pull m -> out.int8(FIRST_TAG + 2).int64(m.version());
+            case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
+            case AdminRequest m -> out.int8(FIRST_TAG + 4).int64(m.id()).list(m.commands(), AdminCommand::write);
+            case Offer m -> out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version());
+            case Ping m ->
+                out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()).int64(m.version());
+            case Commit m -> out.int8(FIRST_TAG + 7).bytes(m.changeSet());
+            case Backlog m ->
+                out.int8(FIRST_TAG + 8).bytes(m.snapshot()).list(m.changeSets(), (set, o) -> o.bytes(set));
+            case AdminReply m ->
+                out.int8(FIRST_TAG + 9).int64(m.id()).int64(m.version()).list(m.results(), AdminResult::write);
+            case Yield m ->
+                out.int8(FIRST_TAG + 10).int32(m.journal()).int32(m.epoch()).int32(m.successor());
+            case Knock m -> out.int8(FIRST_TAG + 11).bool(m.answer());
+        }
+    }
+
+    static ControlMessage read(int tag, ByteReader in) {
+        return switch (tag - FIRST_TAG) {
+            case 0 -> readHello(in);
+            case 1 -> new Pong(in.bool(), in.list(i -> new Load(i.int32(), i.int64())));
+            case 2 -> new Pull(in.int64());
+            case 3 -> new AboutJournal(JournalRequest.read(in));
+            case 4 -> new AdminRequest(in.int64(), in.list(AdminCommand::read));
+            case 5 -> new Offer(in.int64(), in.int64());
+            case 6 -> new Ping(in.int64(), in.int64(), in.int64());
+            case 7 -> new Commit(in.bytes());
+            case 8 -> new Backlog(in.bytes(), in.list(ByteReader::bytes));
+            case 9 -> new AdminReply(in.int64(), in.int64(), in.list(AdminResult::read));
+            case 10 -> new Yield(in.int32(), in.int32(), in.int32());
+            case 11 -> new Knock(in.bool());
+            default -> throw new MalformedException("unknown kind of control message " + tag);
+        };
+    }
+
+    private static Hello readHello(ByteReader in) {
+        long clusterId = in.int64();
+        String rack = in.string();
+        return new Hello(clusterId, Address.read(in), rack);
+    }
+}

@@ -1,0 +1,128 @@
+package quire.controller;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.ControlMessage.Backlog;
+import quire.controller.ControlMessage.Hello;
+import quire.controller.ControlMessage.Offer;
+import quire.controller.ControlMessage.Pull;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.Member;
+import quire.model.Network;
+
+/**
+ * One voter of the controller quorum. Every voter keeps the committed metadata and hands it to nodes that ask, so a node
+ * that is cut off from the active one still learns of changes. All calls, the quorum's included, come on one thread.
+ */
+public final class Controller implements Quorum.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+    private static final int HISTORY_BYTES = 4 << 20;
+
+    private final ControllerConfig config;
+    private final Quorum quorum;
+    private final Network network;
+    private final Executor thread;
+    private final ClusterState state = new ClusterState();
+
+    /** The latest commits, the last of which made the present version. */
+    private final ArrayDeque<byte[]> history = new ArrayDeque<>();
+
+    private long historyBytes;
+    private @Nullable ActiveController active;
+
+    /** @param thread runs tasks on the controller's one thread */
+    public Controller(ControllerConfig config, Quorum quorum, Network network, Executor thread) {
+        this.config = config;
+        this.quorum = quorum;
+        this.network = network;
+        this.thread = thread;
+    }
+
+    public void receive(Member from, ControlMessage.ToController message) {
+        if (message instanceof Pull(long version)) {
+            sendBacklog(from.node(), version);
+            return;
+        }
+        if (message instanceof Hello && state.clusterId() != 0) {
+            network.send(from.node(), new Offer(state.clusterId(), state.version()));
+        }
+        if (active != null) {
+            active.receive(from, message);
+        }
+    }
+
+    /** Nothing listens at the node's address any more, so there is no need to wait out its silence. */
+    public void connectionRefused(int node) {
+        if (active != null) {
+            active.connectionRefused(node);
+        }
+    }
+
+    public void tick() {
+        if (active != null) {
+            active.tick();
+        }
+    }
+
+    private void sendBacklog(int node, long version) {
+        long missing = state.version() - version;
+        if (missing > history.size()) {
+            network.send(node, new Backlog(state.snapshot(), List.of()));
+        } else if (missing > 0) {
+            network.send(
+                    node,
+                    new Backlog(
+                            new byte[0],
+                            history.stream().skip(history.size() - missing).toList()));
+        }
+    }
+
+    @Override
+    public void apply(byte[] command) {
+        if (!state.apply(ChangeSet.decode(command), ClusterState.Observer.NONE)) {
+            return;
+        }
+        history.add(command);
+        historyBytes += command.length;
+        while (historyBytes > HISTORY_BYTES) {
+            historyBytes -= history.removeFirst().length;
+        }
+        if (active != null) {
+            active.committed(command);
+        }
+    }
+
+    @Override
+    public byte[] snapshot() {
+        return state.snapshot();
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        if (state.advanceTo(snapshot, ClusterState.Observer.NONE)) {
+            history.clear();
+            historyBytes = 0;
+        }
+    }
+
+    @Override
+    public void leading(long term, long clusterId) {
+        notLeading();
+        LOG.info("This node is now the active controller, in term {}", term);
+        active = new ActiveController(config, term, clusterId, state, quorum, network, thread);
+        active.tick();
+    }
+
+    @Override
+    public void notLeading() {
+        if (active != null) {
+            active.retire();
+            active = null;
+        }
+    }
+}

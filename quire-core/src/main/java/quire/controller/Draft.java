@@ -1,0 +1,81 @@
+package quire.controller;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import quire.model.Change;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/** The next commit while it is being decided: the committed topology with the changes so far laid over it. */
+final class Draft {
+    private final Topology committed;
+    private final SortedMap<Integer, NodeInfo> nodes;
+    private final List<JournalRow> journals;
+    private final Topology view;
+    private final List<Change> otherChanges = new ArrayList<>();
+
+    Draft(Topology committed) {
+        this.committed = committed;
+        this.nodes = new TreeMap<>(committed.nodes());
+        this.journals = new ArrayList<>(committed.journals());
+        this.view = new Topology(nodes, journals);
+    }
+
+    /** A live view. */
+    Topology topology() {
+        return view;
+    }
+
+    List<NodeInfo> nodes() {
+        return List.copyOf(nodes.values());
+    }
+
+    List<JournalRow> journals() {
+        return List.copyOf(journals);
+    }
+
+    boolean hasJournal(int id) {
+        return id >= 0 && id < journals.size();
+    }
+
+    void put(NodeInfo node) {
+        nodes.put(node.id(), node);
+    }
+
+    void removeNode(int id) {
+        nodes.remove(id);
+        otherChanges.add(new Change.RemoveNode(id));
+    }
+
+    void put(JournalRow row) {
+        if (row.id() == journals.size()) {
+            journals.add(row);
+        } else {
+            journals.set(row.id(), row);
+        }
+    }
+
+    void add(Change change) {
+        otherChanges.add(change);
+    }
+
+    List<Change> changes() {
+        List<Change> changes = new ArrayList<>();
+        for (NodeInfo node : nodes.values()) {
+            if (!node.equals(committed.node(node.id()))) {
+                changes.add(new Change.PutNode(node));
+            }
+        }
+        for (JournalRow row : journals) {
+            if (row.id() >= committed.journals().size()
+                    || row.version() != committed.journal(row.id()).version()) {
+                changes.add(new Change.PutJournal(row));
+            }
+        }
+        changes.addAll(otherChanges);
+        return changes;
+    }
+}

@@ -1,0 +1,129 @@
+package quire.controller;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.NodeInfo.Liveness;
+import quire.model.Ticks;
+
+/** The active controller's opinion of each node. It is never stored: a new controller gives everyone a fresh start. */
+final class FailureDetector {
+    private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
+    private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
+
+    private static final class Watch {
+        final Member member;
+        long heardTick;
+        boolean answered;
+        boolean refused;
+        boolean stopping;
+
+        Watch(Member member, long tick) {
+            this.member = member;
+            this.heardTick = tick;
+        }
+    }
+
+    /** Outlasts a node's restarts, so that one which keeps failing waits longer each time before it leads again. */
+    private record Probation(long untilTick, int ticks) {}
+
+    private final int silenceTicks;
+    private final long graceTicks;
+    private final Map<Integer, Watch> watches = new HashMap<>();
+    private final Map<Integer, Probation> probations = new HashMap<>();
+    private long tick;
+
+    FailureDetector(ControllerConfig config) {
+        this.silenceTicks = Ticks.ofMillis(config.silenceMillis());
+        this.graceTicks = config.graceMillis() / Ticks.MILLIS;
+    }
+
+    void tick() {
+        tick++;
+    }
+
+    void answered(NodeInfo node, boolean stopping) {
+        Watch watch = watch(node);
+        watch.heardTick = tick;
+        watch.answered = true;
+        watch.refused = false;
+        watch.stopping |= stopping;
+    }
+
+    void refused(NodeInfo node) {
+        watch(node).refused = true;
+    }
+
+    /** The nodes whose rows no longer match this opinion, as they should be. */
+    List<NodeInfo> verdicts(Collection<NodeInfo> nodes) {
+        // When most of the cluster falls silent at once, the likelier fault is here, or a stall of the whole machine.
+        long running = nodes.stream().filter(NodeInfo::isRunning).count();
+        long quiet = nodes.stream()
+                .filter(node -> node.isRunning() && silentTicks(node) > silenceTicks / 2)
+                .count();
+        int patience = quiet > 1 && 2 * quiet > running ? 3 * silenceTicks : silenceTicks;
+        List<NodeInfo> changed = new ArrayList<>();
+        for (NodeInfo node : nodes) {
+            Liveness liveness = judge(node, patience);
+            if (liveness != node.liveness()) {
+                changed.add(node.with(liveness));
+            }
+        }
+        return changed;
+    }
+
+    private Liveness judge(NodeInfo node, int patience) {
+        Watch watch = watch(node);
+        if (watch.refused || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
+            return Liveness.FENCED;
+        }
+        if (!watch.answered) {
+            return node.liveness();
+        }
+        return watch.stopping ? Liveness.STOPPING : Liveness.LIVE;
+    }
+
+    boolean isGoneForGood(NodeInfo node) {
+        return !node.isRunning() && silentTicks(node) > graceTicks;
+    }
+
+    /** The node has just come back, or has shown itself unfit to lead. */
+    void putOnProbation(int node) {
+        Probation last = probations.get(node);
+        if (last != null && tick < last.untilTick()) {
+            return;
+        }
+        int ticks = last != null && tick < last.untilTick() + MAX_PROBATION_TICKS
+                ? Math.min(2 * last.ticks(), MAX_PROBATION_TICKS)
+                : FIRST_PROBATION_TICKS;
+        probations.put(node, new Probation(tick + ticks, ticks));
+    }
+
+    /** Whether it is worth moving work to the node when nothing forces a move. */
+    boolean isTrusted(NodeInfo node) {
+        Probation probation = probations.get(node.id());
+        return node.takesWork() && isResponsive(node) && (probation == null || tick >= probation.untilTick());
+    }
+
+    /** Whether it has answered lately. A node may be neither responsive nor yet fenced. */
+    boolean isResponsive(NodeInfo node) {
+        return watch(node).answered && silentTicks(node) <= silenceTicks / 2;
+    }
+
+    private long silentTicks(NodeInfo node) {
+        return tick - watch(node).heardTick;
+    }
+
+    private Watch watch(NodeInfo node) {
+        Watch watch = watches.get(node.id());
+        if (watch == null || !watch.member.equals(node.member())) {
+            watch = new Watch(node.member(), tick);
+            watches.put(node.id(), watch);
+        }
+        return watch;
+    }
+}

@@ -1,0 +1,160 @@
+package quire.replication;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import quire.model.Entry;
+import quire.model.JournalLog;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Network;
+import quire.replication.ReplicationMessage.Ack;
+import quire.replication.ReplicationMessage.Append;
+import quire.replication.ReplicationMessage.LogShape;
+import quire.replication.ReplicationMessage.Probe;
+import quire.replication.ReplicationMessage.Run;
+import quire.replication.ReplicationMessage.TooFarBehind;
+
+/** The leader's stream of entries to one incarnation of one follower: where it has got to, and what was lost. */
+final class FollowerFeed {
+    private static final int MAX_APPEND_BYTES = 512 << 10;
+    private static final int MAX_UNFLUSHED_BYTES = 4 << 20;
+    private static final int REPEAT_TICKS = 3;
+    private static final long UNKNOWN = -1;
+
+    private record Sent(long end, int bytes) {}
+
+    final Progress progress;
+    private final int journal;
+    private final int epoch;
+    private final JournalLog log;
+    private final JournalClock clock;
+    private final Network network;
+    private final ArrayDeque<Sent> unflushed = new ArrayDeque<>();
+    private int unflushedBytes;
+    private long nextPosition = UNKNOWN;
+    private long sentRound;
+    private long knownCommittedEnd;
+    private int ticksSinceExchange;
+
+    FollowerFeed(Member follower, JournalRow row, JournalLog log, JournalClock clock, Network network) {
+        this.progress = new Progress(follower);
+        this.journal = row.id();
+        this.epoch = row.epoch();
+        this.log = log;
+        this.clock = clock;
+        this.network = network;
+        send(new Probe(journal, epoch));
+    }
+
+    void onShape(LogShape shape) {
+        progress.silentTicks = 0;
+        restartAt(agreedEnd(shape));
+    }
+
+    /** Two entries with the same position and epoch are the same entry, and so is all before them. */
+    private long agreedEnd(LogShape shape) {
+        long agreed = shape.committedEnd();
+        long runStart = shape.committedEnd();
+        for (Run run : shape.uncommitted()) {
+            for (long end = Math.min(run.end(), log.end()); end > runStart && end >= log.start(); end--) {
+                if (log.epochBefore(end) == run.epoch()) {
+                    agreed = end;
+                    break;
+                }
+            }
+            runStart = run.end();
+        }
+        // A description may have been overtaken by later acknowledgements.
+        return Math.min(Math.max(agreed, progress.flushedEnd), log.end());
+    }
+
+    private void restartAt(long position) {
+        nextPosition = position;
+        sentRound = UNKNOWN;
+        unflushed.clear();
+        unflushedBytes = 0;
+    }
+
+    void onAck(Ack ack) {
+        progress.flushedEnd = Math.max(progress.flushedEnd, ack.flushedEnd());
+        progress.round = Math.max(progress.round, ack.round());
+        progress.diskFull = ack.diskFull();
+        progress.silentTicks = 0;
+        knownCommittedEnd = Math.max(knownCommittedEnd, ack.committedEnd());
+        while (!unflushed.isEmpty() && unflushed.getFirst().end() <= ack.flushedEnd()) {
+            unflushedBytes -= unflushed.removeFirst().bytes();
+        }
+    }
+
+    boolean hasSentEverything() {
+        return nextPosition == log.end();
+    }
+
+    /** @param needed whether commits wait for this follower, so that it must be fed even on a full disk */
+    void sendNews(long round, boolean needed) {
+        if (!isStreaming()) {
+            return;
+        }
+        while (nextPosition < log.end() && unflushedBytes < MAX_UNFLUSHED_BYTES && (needed || !progress.diskFull)) {
+            List<Entry> entries = new ArrayList<>(2);
+            int bytes = 0;
+            for (long position = nextPosition; position < log.end() && bytes < MAX_APPEND_BYTES; position++) {
+                entries.add(log.entry(position));
+                bytes += entries.getLast().payload().sizeBytes();
+            }
+            sendAppend(entries, round);
+            unflushed.add(new Sent(nextPosition, bytes));
+            unflushedBytes += bytes;
+        }
+        if (sentRound < round) {
+            sendAppend(List.of(), round);
+        }
+    }
+
+    /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */
+    void tick(long round) {
+        boolean upToDate =
+                progress.flushedEnd == log.end() && knownCommittedEnd >= log.committedEnd() && progress.round >= round;
+        if (upToDate && !progress.diskFull) {
+            progress.silentTicks = 0;
+            return;
+        }
+        progress.silentTicks++;
+        if (++ticksSinceExchange < REPEAT_TICKS) {
+            return;
+        }
+        if (isStreaming()) {
+            sendAppend(List.of(), round);
+        } else {
+            send(new Probe(journal, epoch));
+        }
+    }
+
+    private boolean isStreaming() {
+        if (nextPosition != UNKNOWN && nextPosition < log.start()) {
+            restartAt(UNKNOWN);
+            send(new TooFarBehind(journal, epoch, log.start()));
+        }
+        return nextPosition != UNKNOWN;
+    }
+
+    private void sendAppend(List<Entry> entries, long round) {
+        send(new Append(
+                journal,
+                epoch,
+                nextPosition,
+                log.epochBefore(nextPosition),
+                log.committedEnd(),
+                round,
+                clock.nowMillis(),
+                entries));
+        nextPosition += entries.size();
+        sentRound = round;
+    }
+
+    private void send(ReplicationMessage message) {
+        ticksSinceExchange = 0;
+        network.send(progress.member.node(), message);
+    }
+}

@@ -1,0 +1,185 @@
+package quire.replication;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quire.model.Entry;
+import quire.model.JournalLog;
+import quire.model.JournalRequest;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Payload;
+import quire.model.Topology;
+import quire.replication.ReplicationMessage.Ack;
+import quire.replication.ReplicationMessage.LogShape;
+
+/** Leads one journal for one epoch. The caller passes on only messages of that epoch, and watches the log for commits. */
+public final class JournalLeader {
+    private final JournalLog log;
+    private final JournalClock clock;
+    private final Surroundings node;
+    private final InSyncSet inSync;
+    private final Progress own;
+    private final Map<Integer, FollowerFeed> feeds = new TreeMap<>();
+    private final Membership membership;
+    private final long epochStartEnd;
+    private Topology topology;
+    private long confirmedRound;
+    private boolean roundWanted;
+
+    /** Whether all is as it should be, so that acknowledgements needn't prompt a review of the in-sync set. */
+    private boolean settled;
+
+    public JournalLeader(JournalRow row, Topology topology, JournalLog log, JournalClock clock, Surroundings node) {
+        this.log = log;
+        this.clock = clock;
+        this.node = node;
+        this.topology = topology;
+        this.inSync = new InSyncSet(row);
+        this.own = new Progress(node.self());
+        // It keeps its whole log, since any entry in it may have been acknowledged.
+        append(new Payload.EpochStart());
+        this.epochStartEnd = log.end();
+        this.membership = new Membership(inSync, own, feeds, log, node);
+        onMetadata(row, topology);
+    }
+
+    /** Whether the start of its epoch is committed. Until then, its state may lack what earlier leaders committed. */
+    public boolean isEstablished() {
+        return log.committedEnd() >= epochStartEnd;
+    }
+
+    public Entry append(Payload payload) {
+        Entry entry = new Entry(log.end(), inSync.row().epoch(), clock.nowMillis(), payload);
+        log.append(entry);
+        return entry;
+    }
+
+    /** Returns the round that, once confirmed, shows that this node still led after this call. */
+    public long requestConfirmation() {
+        roundWanted = true;
+        return own.round + 1;
+    }
+
+    /** No member can have become leader before it answered this round, so nobody else had committed anything. */
+    public long confirmedRound() {
+        return confirmedRound;
+    }
+
+    /** Sends what has built up. Called once after a burst of other calls, so that their entries travel together. */
+    public void sendNews() {
+        if (roundWanted && confirmedRound == own.round) {
+            roundWanted = false;
+            own.round++;
+        }
+        for (FollowerFeed feed : feeds.values()) {
+            feed.sendNews(own.round, !feed.progress.diskFull || inSync.awaited().contains(feed.progress.member));
+        }
+    }
+
+    /** A later row of the same epoch, or news of nodes. */
+    public void onMetadata(JournalRow row, Topology newTopology) {
+        topology = newTopology;
+        inSync.onRow(row);
+        feeds.values()
+                .removeIf(feed -> !row.replicas().contains(feed.progress.member.node())
+                        || !topology.isRunning(feed.progress.member));
+        for (int replica : row.replicas()) {
+            NodeInfo info = topology.node(replica);
+            if (replica != own.member.node() && info != null && info.isRunning()) {
+                feeds.computeIfAbsent(replica, _ -> new FollowerFeed(info.member(), row, log, clock, node));
+            }
+        }
+        settled = inSync.awaited().size() == feeds.size() + 1
+                && topology.inSyncNodes(row).size() == row.inSync().size();
+        membership.review(topology);
+        advance();
+    }
+
+    public void onMessage(Member from, ReplicationMessage message) {
+        FollowerFeed feed = feeds.get(from.node());
+        if (feed == null || !feed.progress.member.equals(from)) {
+            return;
+        }
+        if (message instanceof LogShape shape) {
+            feed.onShape(shape);
+        } else if (message instanceof Ack ack && ack.flushedEnd() <= log.end()) {
+            feed.onAck(ack);
+            if (!settled && (!inSync.isAgreed(from) || !isEstablished() || !canCommit())) {
+                membership.review(topology);
+            }
+            advance();
+        }
+    }
+
+    public void onFlushed() {
+        advance();
+    }
+
+    public void tick() {
+        feeds.values().forEach(feed -> feed.tick(own.round));
+        membership.tick(topology);
+        advance();
+    }
+
+    /** Asks the controller to let another member lead. Call it again each tick until the epoch ends. */
+    public void resignTo(int successor) {
+        membership.request(
+                new JournalRequest.Resign(inSync.row().id(), inSync.row().epoch(), successor, false));
+    }
+
+    /** Whether a disk that commits wait for is nearly full. */
+    public boolean awaitsFullDisk() {
+        for (FollowerFeed feed : feeds.values()) {
+            if (feed.progress.diskFull && inSync.isAgreed(feed.progress.member)) {
+                return true;
+            }
+        }
+        return node.isDiskFull();
+    }
+
+    /** The nodes that are holding up a commit or a confirmation. */
+    public List<Integer> awaitedNodes() {
+        return inSync.awaited().stream()
+                .filter(member -> {
+                    Progress progress = membership.progressOf(member);
+                    return progress == null || progress.flushedEnd < log.end() || progress.round < own.round;
+                })
+                .map(Member::node)
+                .distinct()
+                .toList();
+    }
+
+    public long lagEntries() {
+        return feeds.values().stream()
+                .mapToLong(feed -> log.end() - feed.progress.flushedEnd)
+                .max()
+                .orElse(0);
+    }
+
+    /** False while it waits for a member that has stopped. */
+    private boolean canCommit() {
+        return inSync.awaited().stream().allMatch(member -> membership.progressOf(member) != null);
+    }
+
+    private void advance() {
+        own.flushedEnd = log.flushedEnd();
+        long flushedByAll = own.flushedEnd;
+        long answeredByAll = own.round;
+        for (Member member : inSync.awaited()) {
+            Progress progress = membership.progressOf(member);
+            if (progress == null) {
+                return;
+            }
+            flushedByAll = Math.min(flushedByAll, progress.flushedEnd);
+            answeredByAll = Math.min(answeredByAll, progress.round);
+        }
+        confirmedRound = Math.max(confirmedRound, answeredByAll);
+        // Older entries commit only with one of this epoch. Until then a longer log of a later epoch could replace
+        // them.
+        if (flushedByAll >= epochStartEnd && flushedByAll > log.committedEnd()) {
+            log.commit(flushedByAll);
+        }
+    }
+}

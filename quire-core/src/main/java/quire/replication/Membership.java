@@ -1,0 +1,198 @@
+package quire.replication;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quire.model.JournalLog;
+import quire.model.JournalRequest;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Ticks;
+import quire.model.Topology;
+
+/** A leader's view of who should be in its in-sync set, and of whether it is itself the one at fault. */
+final class Membership {
+    /** Long enough for a collector's pause or a slow flush; short enough that clients' timeouts don't notice. */
+    private static final int MAX_LAG_TICKS = Ticks.ofMillis(1200);
+
+    private static final int MAX_SILENT_TICKS = Ticks.ofMillis(2000);
+    private static final int REPEAT_TICKS = 5;
+    private static final int FIRST_HOLD_TICKS = Ticks.PER_SECOND;
+    private static final int MAX_HOLD_TICKS = 30 * Ticks.PER_SECOND;
+
+    /** Keeps a replica that stalled the journal from stalling it again at once. */
+    private record Hold(long untilTick, int ticks) {}
+
+    private final InSyncSet set;
+    private final Progress own;
+    private final Map<Integer, FollowerFeed> feeds;
+    private final JournalLog log;
+    private final long epochStartEnd;
+    private final Surroundings node;
+    private final Map<Member, Hold> holds = new HashMap<>();
+    private long tick;
+    private long committedEndAtLastTick;
+    private @Nullable JournalRequest lastRequest;
+    private long lastRequestTick;
+
+    Membership(InSyncSet set, Progress own, Map<Integer, FollowerFeed> feeds, JournalLog log, Surroundings node) {
+        this.set = set;
+        this.own = own;
+        this.feeds = feeds;
+        this.log = log;
+        this.epochStartEnd = log.end();
+        this.node = node;
+    }
+
+    /** Null if that incarnation isn't running. */
+    @Nullable
+    Progress progressOf(Member member) {
+        if (member.equals(own.member)) {
+            return own;
+        }
+        FollowerFeed feed = feeds.get(member.node());
+        return feed != null && feed.progress.member.equals(member) ? feed.progress : null;
+    }
+
+    void tick(Topology topology) {
+        tick++;
+        List<Progress> running = running(set.awaited());
+        for (Progress progress : running) {
+            long othersEnd = log.end();
+            long othersRound = own.round;
+            for (Progress other : running) {
+                if (other != progress) {
+                    othersEnd = Math.min(othersEnd, other.flushedEnd);
+                    othersRound = Math.min(othersRound, other.round);
+                }
+            }
+            progress.tick(othersEnd, othersRound);
+        }
+        review(topology);
+        committedEndAtLastTick = log.committedEnd();
+    }
+
+    void review(Topology topology) {
+        own.diskFull = node.isDiskFull();
+        List<Progress> agreed = running(set.row().inSync());
+        if (isUnfitToLead(agreed)) {
+            request(new JournalRequest.Resign(set.row().id(), set.row().epoch(), JournalRow.NOBODY, true));
+            return;
+        }
+        set.stopJoining(member -> !isSound(progressOf(member), topology) && holdBack(member));
+        boolean shortHanded =
+                agreed.stream().filter(progress -> !isLagging(progress)).count() < JournalRow.MIN_COPIES;
+        if (node.hearsController()) {
+            feeds.values().stream()
+                    .filter(feed -> mayJoin(feed, topology, shortHanded))
+                    .forEach(feed -> {
+                        feed.progress.forgive();
+                        set.startJoining(feed.progress.member);
+                    });
+        }
+        List<Member> wanted = wanted(topology);
+        // Repeating the agreed set withdraws an open proposal.
+        if (set.hasOpenProposal()
+                || !Set.copyOf(wanted).equals(Set.copyOf(set.row().inSync()))) {
+            request(set.propose(wanted));
+        }
+    }
+
+    /** When it can reach nobody, or is the only one in trouble, it must go rather than evict a healthy pair. */
+    private boolean isUnfitToLead(List<Progress> agreed) {
+        List<Progress> followers =
+                agreed.stream().filter(progress -> progress != own).toList();
+        boolean cutOff = !followers.isEmpty()
+                && followers.stream().allMatch(follower -> follower.silentTicks > MAX_SILENT_TICKS);
+        long healthy = followers.stream()
+                .filter(follower -> !follower.diskFull && !isLagging(follower))
+                .count();
+        return cutOff || ((own.diskFull || isLagging(own)) && healthy >= JournalRow.MIN_COPIES);
+    }
+
+    private boolean mayJoin(FollowerFeed feed, Topology topology, boolean shortHanded) {
+        Progress progress = feed.progress;
+        if (set.awaited().contains(progress.member)
+                || !feed.hasSentEverything()
+                || progress.flushedEnd < Math.max(epochStartEnd, committedEndAtLastTick)) {
+            return false;
+        }
+        Hold hold = holds.get(progress.member);
+        return shortHanded
+                || (isOnDuty(progress, topology) && !progress.diskFull && (hold == null || tick >= hold.untilTick()));
+    }
+
+    /** The sound members and level joiners, made up to two if need be; or the agreed set if there aren't two. */
+    private List<Member> wanted(Topology topology) {
+        List<Member> wanted = new ArrayList<>(List.of(own.member));
+        List<Member> spare = new ArrayList<>();
+        for (Progress progress : running(set.awaited())) {
+            boolean eligible =
+                    set.isAgreed(progress.member) || progress.flushedEnd >= Math.max(epochStartEnd, log.committedEnd());
+            if (progress == own || !eligible) {
+                continue;
+            }
+            if (isLagging(progress)) {
+                holdBack(progress.member);
+            } else if (isOnDuty(progress, topology) && (!progress.diskFull || own.diskFull)) {
+                wanted.add(progress.member);
+            } else {
+                spare.add(progress.member);
+            }
+        }
+        if (wanted.size() < JournalRow.MIN_COPIES) {
+            wanted.addAll(spare);
+        }
+        // Without a second replica known to be alive, a smaller set would only leave fewer logs to recover from.
+        boolean hasLiveFollower =
+                running(wanted).stream().anyMatch(progress -> progress != own && progress.flushedEnd >= epochStartEnd);
+        return hasLiveFollower ? wanted : set.row().inSync();
+    }
+
+    private boolean isSound(@Nullable Progress progress, Topology topology) {
+        return progress != null && !isLagging(progress) && topology.isRunning(progress.member);
+    }
+
+    private boolean holdBack(Member member) {
+        Hold last = holds.get(member);
+        if (last == null || tick >= last.untilTick()) {
+            boolean relapse = last != null && tick < last.untilTick() + MAX_HOLD_TICKS;
+            int ticks = last != null && relapse ? Math.min(2 * last.ticks(), MAX_HOLD_TICKS) : FIRST_HOLD_TICKS;
+            holds.put(member, new Hold(tick + ticks, ticks));
+        }
+        return true;
+    }
+
+    private static boolean isLagging(Progress progress) {
+        return progress.laggingTicks() > MAX_LAG_TICKS;
+    }
+
+    private static boolean isOnDuty(Progress progress, Topology topology) {
+        NodeInfo info = topology.node(progress.member.node());
+        return info != null && info.isOnDuty();
+    }
+
+    private List<Progress> running(List<Member> members) {
+        List<Progress> running = new ArrayList<>(members.size());
+        for (Member member : members) {
+            Progress progress = progressOf(member);
+            if (progress != null) {
+                running.add(progress);
+            }
+        }
+        return running;
+    }
+
+    /** Sends a new request at once, and repeats an old one only now and then. */
+    void request(JournalRequest request) {
+        if (!request.equals(lastRequest) || tick - lastRequestTick >= REPEAT_TICKS) {
+            lastRequest = request;
+            lastRequestTick = tick;
+            node.ask(request);
+        }
+    }
+}

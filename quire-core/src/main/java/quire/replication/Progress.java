@@ -1,0 +1,47 @@
+package quire.replication;
+
+import quire.model.Member;
+
+/** How far one incarnation of a replica has got in the leader's epoch. The leader keeps one for itself too. */
+final class Progress {
+    final Member member;
+    long flushedEnd;
+    long round;
+    boolean diskFull;
+
+    /** Ticks for which it has owed an answer and given none. */
+    int silentTicks;
+
+    private long owedEnd;
+    private long owedRound;
+    private int laggingTicks;
+
+    Progress(Member member) {
+        this.member = member;
+    }
+
+    /** Ticks for which it alone has held up a commit or a confirmation. */
+    int laggingTicks() {
+        return laggingTicks;
+    }
+
+    /**
+     * Compares it with what all the others have reached. Measuring against them, not against a deadline, keeps a busy
+     * cluster from looking like a broken replica.
+     */
+    void tick(long othersEnd, long othersRound) {
+        if (flushedEnd >= owedEnd && round >= owedRound) {
+            owedEnd = othersEnd;
+            owedRound = othersRound;
+            laggingTicks = 0;
+        } else {
+            laggingTicks++;
+        }
+    }
+
+    void forgive() {
+        owedEnd = 0;
+        owedRound = 0;
+        laggingTicks = 0;
+    }
+}

@@ -1,0 +1,17 @@
+package quire.replication;
+
+import quire.model.JournalRequest;
+import quire.model.Member;
+import quire.model.Network;
+
+/** What a journal's leader or follower may know of its node, and do through it. */
+public interface Surroundings extends Network {
+    Member self();
+
+    boolean isDiskFull();
+
+    boolean hearsController();
+
+    /** May be lost; the caller repeats it until the journal's row shows the result. */
+    void ask(JournalRequest request);
+}
