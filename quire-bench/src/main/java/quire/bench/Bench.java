@@ -13,10 +13,12 @@ import quire.bench.load.Layout;
 import quire.bench.load.Workload;
 import quire.bench.report.Report;
 import quire.bench.report.Trial;
+import quire.bench.side.SideLoads;
 import quire.bench.wire.BenchException;
 import quire.bench.wire.Caller;
 import quire.bench.wire.Cluster;
 import quire.bench.wire.Network;
+import quire.bench.wire.Pause;
 
 /** One run of the benchmark, from creating its topics to its report. */
 public final class Bench {
@@ -53,21 +55,25 @@ public final class Bench {
             int created = cluster.create(topics);
             double createSeconds = secondsSince(start);
 
-            try (var generator = new Generator(workload, layout, cluster, nodes)) {
+            try (var generator = new Generator(workload, layout, cluster, nodes);
+                    var sideLoads = new SideLoads(workload, layout, options.patience)) {
                 var bench = new Bench(options, progress, generator, new CpuClock(options.brokerPids, nodes.values()));
                 bench.awaitLeaders();
                 double readySeconds = secondsSince(start);
                 progress.note("created %d new topics in %s s; %d partitions ready after %s s"
                         .formatted(created, createSeconds, generator.partitions(), readySeconds));
                 double touchAllSeconds = options.touchAll ? bench.touchAll() : 0;
-                return bench.measure(new Report.Setup(
-                        nodes.size(),
-                        generator.partitions(),
-                        created,
-                        generator.connections(),
-                        createSeconds,
-                        readySeconds,
-                        touchAllSeconds));
+                sideLoads.prepare(options.sideLoads);
+                return bench.measure(
+                        sideLoads,
+                        new Report.Setup(
+                                nodes.size(),
+                                generator.partitions(),
+                                created,
+                                generator.connections(),
+                                createSeconds,
+                                readySeconds,
+                                touchAllSeconds));
             }
         }
     }
@@ -91,7 +97,7 @@ public final class Bench {
         long least = Long.MAX_VALUE;
         long lastProgress = System.nanoTime();
         for (int polls = 1; least > 0; polls++) {
-            TrialRun.sleepUntil(System.nanoTime() + POLL_NANOS);
+            Pause.until(System.nanoTime() + POLL_NANOS);
             long left = remaining.applyAsLong(generator.sample());
             if (left < least) {
                 least = left;
@@ -105,12 +111,15 @@ public final class Bench {
         }
     }
 
-    private Report measure(Report.Setup setup) {
+    private Report measure(SideLoads sideLoads, Report.Setup setup) {
         Long sustainedRate = null;
         if (options.rate == null) {
             sustainedRate = search();
         } else {
-            trials.add(trial(options.rate, awaitStart(), options.duration, false));
+            Duration warmup = awaitStart();
+            long measureFrom = System.nanoTime() + warmup.toNanos();
+            sideLoads.start(measureFrom, measureFrom + options.duration.toNanos());
+            trials.add(trial(options.rate, warmup, options.duration, false));
         }
         Trial result = trials.removeLast();
         return new Report(
@@ -120,7 +129,7 @@ public final class Bench {
                 sustainedRate,
                 result,
                 generator.verdict(),
-                Map.of(),
+                sideLoads.finish(),
                 trials);
     }
 
@@ -130,8 +139,7 @@ public final class Bench {
             return options.warmup;
         }
         Instant start = Instant.ofEpochSecond(options.startAt);
-        TrialRun.sleepUntil(
-                System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
+        Pause.until(System.nanoTime() + Duration.between(Instant.now(), start).toNanos());
         Duration left = Duration.between(Instant.now(), start.plus(options.warmup));
         Workload.require(
                 left.toMillis() > -100,

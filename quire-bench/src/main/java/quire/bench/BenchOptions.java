@@ -13,6 +13,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import quire.bench.load.Span;
 import quire.bench.load.Workload;
+import quire.bench.side.SideOptions;
 
 /** What to run. Later figures are compared with earlier ones, so options are added but never changed. */
 @Command
@@ -76,6 +77,9 @@ public final class BenchOptions {
                     "Count these processes' CPU as the brokers'. Otherwise, for a cluster on loopback, all but our own is counted.")
     List<Long> brokerPids = new ArrayList<>();
 
+    @Mixin
+    final SideOptions sideLoads = new SideOptions();
+
     /** Reads options as the command line does, for programs that run a benchmark. */
     public static BenchOptions parse(String... arguments) {
         return CommandLine.populateCommand(new BenchOptions(), arguments);
@@ -83,6 +87,8 @@ public final class BenchOptions {
 
     void validate() {
         workload.validate();
+        sideLoads.validate();
+        Workload.require(rate != null || !sideLoads.any(), "side loads such as --groups and --neighbour need --rate");
         Workload.require(rate == null || rate >= 0, "--rate can't be negative");
         Workload.require(
                 rate != null || (workload.shardCount() == 1 && startAt == null),

@@ -3,7 +3,6 @@ package quire.bench;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import quire.bench.load.Generator;
@@ -14,7 +13,7 @@ import quire.bench.report.Latency;
 import quire.bench.report.Second;
 import quire.bench.report.Traffic;
 import quire.bench.report.Trial;
-import quire.bench.wire.BenchException;
+import quire.bench.wire.Pause;
 
 /**
  * Holds one rate: a warm-up, the measured seconds, and then a wait for the stragglers. Latencies are of the messages
@@ -48,7 +47,7 @@ final class TrialRun {
         generator.load(rate, now, measureFrom, measureFrom + seconds * SECOND_NANOS);
         Generator.Sample first = generator.sample();
         for (int second = (int) Math.min(0, (now - measureFrom) / SECOND_NANOS); second <= 0; second++) {
-            sleepUntil(measureFrom + second * SECOND_NANOS);
+            Pause.until(measureFrom + second * SECOND_NANOS);
             first = generator.sample();
             withStragglers.add(first.tally());
             progress.second(secondOf(second, first.tally(), first.backlog()));
@@ -61,7 +60,7 @@ final class TrialRun {
         Generator.Sample last = first;
         boolean gaveUp = false;
         while (timeline.size() < seconds && !gaveUp) {
-            sleepUntil(measureFrom + (timeline.size() + 1) * SECOND_NANOS);
+            Pause.until(measureFrom + (timeline.size() + 1) * SECOND_NANOS);
             last = generator.sample();
             brokerEnd = cpu.brokerNanos();
             measured.add(last.tally());
@@ -115,7 +114,7 @@ final class TrialRun {
         long lastProgress = System.nanoTime();
         var second = new Tally();
         for (int polls = 1; ; polls++) {
-            sleepUntil(System.nanoTime() + DRAIN_POLL_NANOS);
+            Pause.until(System.nanoTime() + DRAIN_POLL_NANOS);
             Generator.Sample sample = generator.sample();
             second.add(sample.tally());
             Tally.Part moved = sample.tally().all();
@@ -172,14 +171,5 @@ final class TrialRun {
 
     static double round(double value) {
         return Math.round(value * 100) / 100.0;
-    }
-
-    static void sleepUntil(long nanos) {
-        for (long left; (left = nanos - System.nanoTime()) > 0; ) {
-            LockSupport.parkNanos(left);
-            if (Thread.currentThread().isInterrupted()) {
-                throw new BenchException("interrupted");
-            }
-        }
     }
 }

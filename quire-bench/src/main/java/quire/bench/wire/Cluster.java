@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -19,6 +18,8 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -156,6 +157,17 @@ public final class Cluster {
                 .producerId();
     }
 
+    public InetSocketAddress coordinatorOf(String group) {
+        var request = new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group));
+        return retry(
+                "find a group's coordinator",
+                patience,
+                broker -> caller.call(broker, request, new FindCoordinatorResponseData())
+                        .map(answer -> answer.coordinators().getFirst())
+                        .filter(found -> succeeded(found.errorCode(), "find the coordinator of " + group))
+                        .map(found -> new InetSocketAddress(found.host(), found.port())));
+    }
+
     /** True for success and false for an error worth retrying. Any other error ends the run. */
     public static boolean succeeded(short errorCode, String action) {
         if (errorCode != 0) {
@@ -171,7 +183,7 @@ public final class Cluster {
     }
 
     /** Tries the brokers in turn until one gives an answer. */
-    public <T> T retry(String action, Duration limit, Function<InetSocketAddress, Optional<T>> attempt) {
+    private <T> T retry(String action, Duration limit, Function<InetSocketAddress, Optional<T>> attempt) {
         long deadline = System.nanoTime() + limit.toNanos();
         while (true) {
             List<InetSocketAddress> known = addresses;
@@ -182,7 +194,7 @@ public final class Cluster {
             if (System.nanoTime() - deadline > 0) {
                 throw new BenchException("could not " + action + " within " + limit.toSeconds() + " s");
             }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+            Pause.until(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(50));
         }
     }
 }

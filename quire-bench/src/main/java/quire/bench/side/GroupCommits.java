@@ -1,0 +1,131 @@
+package quire.bench.side;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.jspecify.annotations.Nullable;
+import quire.bench.wire.Caller;
+import quire.bench.wire.Cluster;
+
+/**
+ * Groups that each commit a rising number for all of one tenant's partitions. Before each commit, and at the end, a
+ * group reads its offsets back: they must be what it was last told had been saved. The wait covers both steps.
+ *
+ * <p>The groups have no members, like consumers that assign their own partitions, so nothing rebalances.
+ */
+final class GroupCommits extends SideLoad {
+    private static final int CLIENTS = 32;
+
+    private final List<Group> groups;
+    private final long intervalNanos;
+
+    GroupCommits(SideLoads shared, int count, Duration interval) {
+        super(shared);
+        intervalNanos = interval.toNanos();
+        List<Caller> callers = Stream.generate(shared::newCaller).limit(CLIENTS).toList();
+        groups = IntStream.range(0, count)
+                .mapToObj(number -> new Group(number, callers.get(number % CLIENTS)))
+                .toList();
+        // The first request makes a new cluster create its offsets topic, which is no part of a commit's wait.
+        groups.getFirst().readBack();
+    }
+
+    @Override
+    void begin(long measureFrom) {
+        long start = System.nanoTime();
+        for (int number = 0; number < groups.size(); number++) {
+            Group group = groups.get(number);
+            long first = start + intervalNanos * number / groups.size();
+            spawn(() -> {
+                for (long due = first; awaitDue(due); due += intervalNanos) {
+                    group.readBack();
+                    group.commit();
+                    done(due);
+                }
+                // Not before the trial is over, or a late loss would go unseen and this would add to the load.
+                awaitEnd();
+                group.readBack();
+            });
+        }
+    }
+
+    private final class Group {
+        private final String id;
+        private final Cluster.Topic topic;
+        private final List<Integer> partitions;
+        private final Caller caller;
+        private @Nullable InetSocketAddress coordinator;
+        private long committed = -1;
+
+        Group(int number, Caller caller) {
+            this.caller = caller;
+            topic = shared.layout.topic(number % shared.layout.tenants());
+            id = topic.name() + "-group" + number;
+            partitions = IntStream.range(0, topic.partitions()).boxed().toList();
+        }
+
+        void readBack() {
+            var asked = new OffsetFetchRequestTopics().setName(topic.name()).setPartitionIndexes(partitions);
+            var request = new OffsetFetchRequestData()
+                    .setGroups(
+                            List.of(new OffsetFetchRequestGroup().setGroupId(id).setTopics(List.of(asked))));
+            var offsets = retry(node -> caller.call(node, request, new OffsetFetchResponseData())
+                            .map(response -> response.groups().getFirst())
+                            .filter(group -> Cluster.succeeded(group.errorCode(), "read the offsets of " + id))
+                            .map(group -> group.topics().getFirst().partitions())
+                            .filter(answers -> answers.stream()
+                                    .allMatch(answer ->
+                                            Cluster.succeeded(answer.errorCode(), "read the offsets of " + id))))
+                    .stream()
+                    .mapToLong(OffsetFetchResponsePartitions::committedOffset)
+                    .summaryStatistics();
+            if (offsets.getMin() < committed) {
+                violation("wentBackwards");
+            }
+            committed = Math.max(committed, offsets.getMax());
+        }
+
+        void commit() {
+            var offsets = partitions.stream()
+                    .map(index -> new OffsetCommitRequestPartition()
+                            .setPartitionIndex(index)
+                            .setCommittedOffset(committed + 1))
+                    .toList();
+            var request = new OffsetCommitRequestData()
+                    .setGroupId(id)
+                    .setTopics(List.of(
+                            new OffsetCommitRequestTopic().setName(topic.name()).setPartitions(offsets)));
+            retry(node -> caller.call(node, request, new OffsetCommitResponseData())
+                    .filter(response -> response.topics().getFirst().partitions().stream()
+                            .allMatch(answer -> Cluster.succeeded(answer.errorCode(), "commit for " + id))));
+            committed++;
+        }
+
+        private <T> T retry(Function<InetSocketAddress, Optional<T>> attempt) {
+            while (true) {
+                if (coordinator == null) {
+                    coordinator = shared.cluster.coordinatorOf(id);
+                }
+                Optional<T> answer = attempt.apply(coordinator);
+                if (answer.isPresent()) {
+                    return answer.get();
+                }
+                coordinator = null;
+                backOff();
+            }
+        }
+    }
+}
