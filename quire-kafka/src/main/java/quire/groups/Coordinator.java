@@ -1,0 +1,128 @@
+package quire.groups;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.Broker;
+import quire.kafka.InternalTopics;
+import quire.model.Topic;
+
+/**
+ * The way in to the library for requests. The library believes that it coordinates a shard until it is told otherwise,
+ * so an answer that a deposed node could get wrong is held back until the journal's followers confirm this node.
+ *
+ * <p>Requests never wait here on their way in, because that could reorder a connection's commits.
+ */
+final class Coordinator implements Broker.Listener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+
+    private final Broker broker;
+    private final Worker worker = new Worker("quire-groups");
+    private volatile @Nullable Shards shards;
+
+    Coordinator(Broker broker) {
+        this.broker = broker;
+    }
+
+    void start() {
+        broker.listen(this);
+        if (shardTopic() != null) {
+            worker.run(this::embedLibrary);
+        }
+    }
+
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        if (after != null && after.name().equals(InternalTopics.GROUPS)) {
+            worker.run(this::embedLibrary);
+        }
+    }
+
+    /** Even on a node that leads no shard now, so that a failover doesn't have to wait for it. */
+    private void embedLibrary() {
+        Topic topic = shardTopic();
+        if (shards == null && topic != null) {
+            shards = Shards.start(broker, topic, worker);
+            LOG.info("Ready to coordinate consumer groups");
+        }
+    }
+
+    /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */
+    <T> CompletableFuture<T> ask(String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+        return ask(groupId, question, _ -> false);
+    }
+
+    /** @param safeWhenStale picks the answers that need no confirming, such as those that a committed write backs */
+    <T> CompletableFuture<T> ask(
+            String groupId, Function<GroupCoordinator, CompletableFuture<T>> question, Predicate<T> safeWhenStale) {
+        Topic topic = shardTopic();
+        if (topic == null) {
+            return refuse(Errors.NOT_COORDINATOR);
+        }
+        int shard = Shards.shardOf(groupId, topic);
+        Shards running = shards;
+        ShardLog log = running == null ? null : running.serving(shard);
+        if (running == null || log == null) {
+            return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
+        }
+        return question.apply(running.library())
+                .thenCompose(answer -> safeWhenStale.test(answer)
+                        ? CompletableFuture.completedFuture(answer)
+                        : confirm(List.of(log), Errors.NOT_COORDINATOR).thenApply(_ -> answer));
+    }
+
+    /** Asks about all of this node's shards. It fails rather than leave out one that is changing hands. */
+    <T> CompletableFuture<T> askAll(Function<GroupCoordinator, CompletableFuture<T>> question, T withoutShards) {
+        Topic topic = shardTopic();
+        Shards running = shards;
+        var logs = new ArrayList<ShardLog>();
+        for (int shard = 0; topic != null && shard < topic.partitionCount(); shard++) {
+            ShardLog log = running == null ? null : running.serving(shard);
+            if (log != null) {
+                logs.add(log);
+            } else if (isAssignedHere(topic, shard)) {
+                return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            }
+        }
+        if (running == null || logs.isEmpty()) {
+            return CompletableFuture.completedFuture(withoutShards);
+        }
+        return question.apply(running.library())
+                .thenCompose(answer ->
+                        confirm(logs, Errors.COORDINATOR_NOT_AVAILABLE).thenApply(_ -> answer));
+    }
+
+    private static CompletableFuture<?> confirm(List<ShardLog> logs, Errors otherwise) {
+        return Futures.all(logs.stream().map(ShardLog::confirm).toList())
+                .thenCompose(confirmed ->
+                        confirmed.contains(false) ? refuse(otherwise) : CompletableFuture.completedFuture(true));
+    }
+
+    private boolean isAssignedHere(Topic topic, int shard) {
+        return broker.cluster().topology().journal(topic.journalOf(shard)).leader() == broker.nodeId();
+    }
+
+    private @Nullable Topic shardTopic() {
+        return broker.cluster().catalog().topic(InternalTopics.GROUPS);
+    }
+
+    private static <T> CompletableFuture<T> refuse(Errors error) {
+        return CompletableFuture.failedFuture(error.exception());
+    }
+
+    @Override
+    public void close() {
+        worker.close();
+        Shards running = shards;
+        if (running != null) {
+            running.close();
+        }
+    }
+}

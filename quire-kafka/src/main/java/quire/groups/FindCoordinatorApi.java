@@ -1,0 +1,115 @@
+package quire.groups;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import quire.broker.Broker;
+import quire.kafka.ApiHandler;
+import quire.kafka.InternalTopics;
+import quire.kafka.RequestContext;
+import quire.model.AdminCommand;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+import quire.model.Topology;
+
+/** Names the leader of a group's shard. The cluster's first such request creates the shards. */
+final class FindCoordinatorApi {
+    /** About 500 groups each at 30,000 groups, which load in a few milliseconds. */
+    static final int SHARDS = 64;
+
+    private static final long CREATION_TIMEOUT_MILLIS = 2000;
+    /** librdkafka and kafkajs go no higher than this. */
+    private static final int LAST_INFLEXIBLE_VERSION = 2;
+
+    private final Broker broker;
+    private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
+
+    FindCoordinatorApi(Broker broker) {
+        this.broker = broker;
+    }
+
+    ApiHandler handler() {
+        return ApiHandler.of(ApiKeys.FIND_COORDINATOR, FindCoordinatorRequestData.class, 4 << 20, this::find);
+    }
+
+    private CompletableFuture<FindCoordinatorResponseData> find(
+            RequestContext context, FindCoordinatorRequestData request) {
+        if (request.keyType() == CoordinatorType.GROUP.id()
+                && broker.cluster().catalog().topic(InternalTopics.GROUPS) == null) {
+            return createShards().thenApply(_ -> answer(request, context.version()));
+        }
+        return CompletableFuture.completedFuture(answer(request, context.version()));
+    }
+
+    private synchronized CompletableFuture<?> createShards() {
+        if (creation.isDone()) {
+            var command = new AdminCommand.CreateTopic(
+                    InternalTopics.GROUPS,
+                    SHARDS,
+                    Map.of(Topic.RETENTION_MS, Long.toString(Topic.UNLIMITED)),
+                    ThreadLocalRandom.current().nextLong());
+            creation = broker.administer(List.of(command), CREATION_TIMEOUT_MILLIS);
+        }
+        return creation;
+    }
+
+    private FindCoordinatorResponseData answer(FindCoordinatorRequestData request, short version) {
+        if (version >= FindCoordinatorRequest.MIN_BATCHED_VERSION) {
+            return new FindCoordinatorResponseData()
+                    .setCoordinators(request.coordinatorKeys().stream()
+                            .map(key -> locate(request.keyType(), key, version).setKey(key))
+                            .toList());
+        }
+        var only = locate(request.keyType(), request.key(), version);
+        return new FindCoordinatorResponseData()
+                .setErrorCode(only.errorCode())
+                .setErrorMessage(only.errorMessage())
+                .setNodeId(only.nodeId())
+                .setHost(only.host())
+                .setPort(only.port());
+    }
+
+    private FindCoordinatorResponseData.Coordinator locate(byte keyType, String key, short version) {
+        if (keyType == CoordinatorType.TRANSACTION.id()) {
+            // librdkafka retries every error but an authorisation failure. Java hides the message of that one.
+            return refuse(
+                    version <= LAST_INFLEXIBLE_VERSION
+                            ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
+                            : Errors.UNSUPPORTED_VERSION,
+                    "Quire does not support transactions. Remove transactional.id from the producer's settings.");
+        }
+        if (keyType != CoordinatorType.GROUP.id()) {
+            return refuse(Errors.UNSUPPORTED_VERSION, "Quire does not support share groups. Use a consumer group.");
+        }
+        Topic shards = broker.cluster().catalog().topic(InternalTopics.GROUPS);
+        if (shards == null) {
+            return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The cluster can't create its groups' topic yet.");
+        }
+        Topology topology = broker.cluster().topology();
+        int journal = shards.journalOf(Shards.shardOf(key, shards));
+        NodeInfo leader = topology.node(topology.journal(journal).leader());
+        if (leader == null || !leader.isRunning()) {
+            return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The group's journal, " + journal + ", has no leader.");
+        }
+        return new FindCoordinatorResponseData.Coordinator()
+                .setErrorMessage(null)
+                .setNodeId(leader.id())
+                .setHost(leader.address().host())
+                .setPort(leader.address().port());
+    }
+
+    private static FindCoordinatorResponseData.Coordinator refuse(Errors error, String message) {
+        return new FindCoordinatorResponseData.Coordinator()
+                .setErrorCode(error.code())
+                .setErrorMessage(message)
+                .setNodeId(-1)
+                .setPort(-1);
+    }
+}

@@ -1,0 +1,108 @@
+package quire.groups;
+
+import static quire.groups.Library.caller;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
+import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeGroupsResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+import quire.kafka.ApiHandler;
+import quire.kafka.RequestContext;
+
+/** Listing, describing and deleting groups and their offsets. */
+final class GroupAdminApis {
+    private static final int FRAME_BYTES = 2 << 20;
+
+    private final Coordinator coordinator;
+
+    GroupAdminApis(Coordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    List<ApiHandler> handlers() {
+        return List.of(
+                ApiHandler.of(ApiKeys.LIST_GROUPS, ListGroupsRequestData.class, 4 << 10, this::list),
+                ApiHandler.of(ApiKeys.DESCRIBE_GROUPS, DescribeGroupsRequestData.class, FRAME_BYTES, this::describe),
+                ApiHandler.of(
+                        ApiKeys.CONSUMER_GROUP_DESCRIBE,
+                        ConsumerGroupDescribeRequestData.class,
+                        FRAME_BYTES,
+                        this::describeConsumers),
+                ApiHandler.of(ApiKeys.DELETE_GROUPS, DeleteGroupsRequestData.class, FRAME_BYTES, this::delete),
+                ApiHandler.of(ApiKeys.OFFSET_DELETE, OffsetDeleteRequestData.class, FRAME_BYTES, this::deleteOffsets));
+    }
+
+    private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
+        return coordinator.askAll(library -> library.listGroups(caller(context), request), new ListGroupsResponseData());
+    }
+
+    private CompletableFuture<DescribeGroupsResponseData> describe(
+            RequestContext context, DescribeGroupsRequestData request) {
+        return askEach(
+                        request.groups(),
+                        (library, ids) -> library.describeGroups(caller(context), ids),
+                        DescribeGroupsResponse::groupError)
+                .thenApply(groups -> new DescribeGroupsResponseData().setGroups(groups));
+    }
+
+    private CompletableFuture<ConsumerGroupDescribeResponseData> describeConsumers(
+            RequestContext context, ConsumerGroupDescribeRequestData request) {
+        return askEach(
+                        request.groupIds(),
+                        (library, ids) -> library.consumerGroupDescribe(caller(context), ids),
+                        (id, error) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
+                                .setGroupId(id)
+                                .setErrorCode(error.code()))
+                .thenApply(groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
+    }
+
+    private CompletableFuture<DeleteGroupsResponseData> delete(RequestContext context, DeleteGroupsRequestData request) {
+        return this.<DeletableGroupResult>askEach(
+                        request.groupsNames(),
+                        (library, ids) -> library.deleteGroups(caller(context), ids, BufferSupplier.NO_CACHING),
+                        (id, error) -> new DeletableGroupResult().setGroupId(id).setErrorCode(error.code()))
+                .thenApply(results -> new DeleteGroupsResponseData()
+                        .setResults(new DeletableGroupResultCollection(results.stream()
+                                .map(DeletableGroupResult::duplicate)
+                                .iterator())));
+    }
+
+    /** A partition that doesn't exist has no offset, so deleting it succeeds without a look at the catalog. */
+    private CompletableFuture<OffsetDeleteResponseData> deleteOffsets(
+            RequestContext context, OffsetDeleteRequestData request) {
+        return coordinator.ask(
+                request.groupId(), library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
+    }
+
+    /** One at a time, so that a shard that has moved fails only its own groups. */
+    private <T> CompletableFuture<List<T>> askEach(
+            List<String> groupIds,
+            BiFunction<GroupCoordinator, List<String>, CompletableFuture<? extends Iterable<T>>> question,
+            BiFunction<String, Errors, T> refusal) {
+        return Futures.all(groupIds.stream()
+                .distinct()
+                .map(id -> coordinator
+                        .<T>ask(
+                                id,
+                                library -> question.apply(library, List.of(id))
+                                        .thenApply(answers -> answers.iterator().next()))
+                        .exceptionally(failure -> refusal.apply(id, Errors.forException(failure))))
+                .toList());
+    }
+}

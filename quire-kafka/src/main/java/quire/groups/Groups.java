@@ -1,0 +1,37 @@
+package quire.groups;
+
+import java.util.List;
+import java.util.stream.Stream;
+import quire.broker.Broker;
+import quire.kafka.ApiHandler;
+
+/** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
+public final class Groups implements AutoCloseable {
+    private final Coordinator coordinator;
+    private final List<ApiHandler> handlers;
+
+    private Groups(Broker broker) {
+        coordinator = new Coordinator(broker);
+        handlers = Stream.of(
+                        List.of(new FindCoordinatorApi(broker).handler(), new OffsetCommitApi(broker, coordinator).handler(), new OffsetFetchApi(broker, coordinator).handler()),
+                        new MembershipApis(coordinator).handlers(),
+                        new GroupAdminApis(coordinator).handlers())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    public static Groups start(Broker broker) {
+        Groups groups = new Groups(broker);
+        groups.coordinator.start();
+        return groups;
+    }
+
+    public List<ApiHandler> handlers() {
+        return handlers;
+    }
+
+    @Override
+    public void close() {
+        coordinator.close();
+    }
+}

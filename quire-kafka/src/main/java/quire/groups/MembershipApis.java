@@ -1,0 +1,122 @@
+package quire.groups;
+
+import static quire.groups.Library.caller;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.JoinGroupRequest;
+import org.apache.kafka.common.requests.JoinGroupResponse;
+import org.apache.kafka.common.requests.LeaveGroupRequest;
+import org.apache.kafka.common.requests.LeaveGroupResponse;
+import org.apache.kafka.common.requests.SyncGroupRequest;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import quire.kafka.ApiHandler;
+import quire.kafka.RequestContext;
+
+/** Joining, staying in and leaving a group, in the classic and the consumer protocol. */
+final class MembershipApis {
+    private static final int SMALL_FRAME_BYTES = 256 << 10;
+    private static final int LARGE_FRAME_BYTES = 2 << 20;
+    private static final int PROMPT_HEARTBEAT_MILLIS = 250;
+
+    private final Coordinator coordinator;
+
+    MembershipApis(Coordinator coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    List<ApiHandler> handlers() {
+        return List.of(
+                ApiHandler.of(ApiKeys.JOIN_GROUP, JoinGroupRequestData.class, LARGE_FRAME_BYTES, this::join),
+                ApiHandler.of(ApiKeys.SYNC_GROUP, SyncGroupRequestData.class, LARGE_FRAME_BYTES, this::sync),
+                ApiHandler.of(ApiKeys.HEARTBEAT, HeartbeatRequestData.class, SMALL_FRAME_BYTES, this::heartbeat),
+                ApiHandler.of(ApiKeys.LEAVE_GROUP, LeaveGroupRequestData.class, SMALL_FRAME_BYTES, this::leave),
+                ApiHandler.of(
+                        ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+                        ConsumerGroupHeartbeatRequestData.class,
+                        LARGE_FRAME_BYTES,
+                        this::consumerHeartbeat));
+    }
+
+    private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
+        JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
+        return coordinator
+                .ask(request.groupId(), library -> library.joinGroup(caller(context), normal, BufferSupplier.NO_CACHING))
+                .exceptionally(failure -> new JoinGroupResponseData()
+                        .setMemberId(request.memberId())
+                        .setErrorCode(Errors.forException(failure).code()))
+                .thenApply(response -> new JoinGroupResponse(response, context.version()).data());
+    }
+
+    private CompletableFuture<SyncGroupResponseData> sync(RequestContext context, SyncGroupRequestData request) {
+        if (!new SyncGroupRequest(request, context.version()).areMandatoryProtocolTypeAndNamePresent()) {
+            return CompletableFuture.failedFuture(Errors.INCONSISTENT_GROUP_PROTOCOL.exception());
+        }
+        return coordinator
+                .ask(
+                        request.groupId(),
+                        library -> library.syncGroup(caller(context), request, BufferSupplier.NO_CACHING))
+                .exceptionally(failure -> new SyncGroupResponseData()
+                        .setErrorCode(Errors.forException(failure).code()))
+                .thenApply(response ->
+                        response.setErrorCode(unlessLoading(response.errorCode(), Errors.REBALANCE_IN_PROGRESS)));
+    }
+
+    /** A stale "carry on" is harmless: the member's commits fail, and the node soon learns that it is deposed. */
+    private CompletableFuture<HeartbeatResponseData> heartbeat(RequestContext context, HeartbeatRequestData request) {
+        return coordinator
+                .ask(
+                        request.groupId(),
+                        library -> library.heartbeat(caller(context), request),
+                        response -> response.errorCode() == Errors.NONE.code())
+                .exceptionally(failure -> new HeartbeatResponseData()
+                        .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
+    }
+
+    /** Clients don't expect to hear of loading from SyncGroup or Heartbeat, and Java's would give up. */
+    private static short unlessLoading(short errorCode, Errors instead) {
+        return errorCode == Errors.COORDINATOR_LOAD_IN_PROGRESS.code() ? instead.code() : errorCode;
+    }
+
+    private CompletableFuture<LeaveGroupResponseData> leave(RequestContext context, LeaveGroupRequestData request) {
+        LeaveGroupRequestData normal = context.version() >= 3
+                ? request
+: new LeaveGroupRequestData().setGroupId(request.groupId()).setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(request.memberId())));
+        return coordinator
+                .ask(request.groupId(), library -> library.leaveGroup(caller(context), normal))
+                .thenApply(response -> new LeaveGroupResponse(response, context.version()).data());
+    }
+
+    private CompletableFuture<ConsumerGroupHeartbeatResponseData> consumerHeartbeat(
+            RequestContext context, ConsumerGroupHeartbeatRequestData request) {
+        return coordinator
+                .ask(
+                        request.groupId(),
+                        library -> library.consumerGroupHeartbeat(caller(context), request),
+                        response -> response.errorCode() == Errors.NONE.code() && response.assignment() == null)
+                .thenApply(response -> isInMotion(request, response)
+                        ? response.setHeartbeatIntervalMs(PROMPT_HEARTBEAT_MILLIS)
+                        : response);
+    }
+
+    /** Each step of a rebalance waits for a heartbeat, so a member that has just taken one is asked back early. */
+    private static boolean isInMotion(
+            ConsumerGroupHeartbeatRequestData request, ConsumerGroupHeartbeatResponseData response) {
+        return response.errorCode() == Errors.NONE.code()
+                && (response.assignment() != null
+                        || request.subscribedTopicNames() != null
+                        || request.subscribedTopicRegex() != null);
+    }
+}

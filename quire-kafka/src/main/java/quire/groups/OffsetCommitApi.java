@@ -1,0 +1,103 @@
+package quire.groups;
+
+import static quire.groups.Library.caller;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import quire.broker.Broker;
+import quire.kafka.ApiHandler;
+import quire.kafka.RequestContext;
+import quire.model.Topic;
+
+/** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
+final class OffsetCommitApi {
+    private final Broker broker;
+    private final Coordinator coordinator;
+
+    private record Unknown(TopicRef topic, int partition) {}
+
+    OffsetCommitApi(Broker broker, Coordinator coordinator) {
+        this.broker = broker;
+        this.coordinator = coordinator;
+    }
+
+    ApiHandler handler() {
+        return ApiHandler.of(ApiKeys.OFFSET_COMMIT, OffsetCommitRequestData.class, 4 << 20, this::commit);
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> commit(RequestContext context, OffsetCommitRequestData request) {
+        List<Unknown> unknown = takeOutUnknown(request);
+        CompletableFuture<OffsetCommitResponseData> committed = coordinator
+                .ask(
+                        request.groupId(),
+                        library -> library.commitOffsets(caller(context), request, BufferSupplier.NO_CACHING),
+                        OffsetCommitApi::wasWritten)
+                .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(request, Errors.forException(failure)));
+        return unknown.isEmpty()
+                ? committed
+                : committed.thenCombine(broker.sync(), (response, synced) -> refuse(unknown, synced, response));
+    }
+
+    /** Leaves in the request only partitions that the catalog has, with both the name and the id of their topics. */
+    private List<Unknown> takeOutUnknown(OffsetCommitRequestData request) {
+        List<Unknown> unknown = new ArrayList<>();
+        for (OffsetCommitRequestTopic asked : request.topics()) {
+            TopicRef ref = new TopicRef(asked.name(), asked.topicId());
+            Topic topic = ref.in(broker.cluster().catalog());
+            asked.partitions()
+                    .removeIf(partition -> ref.check(partition.partitionIndex(), topic) != Errors.NONE
+                            && unknown.add(new Unknown(ref, partition.partitionIndex())));
+            if (topic != null) {
+                asked.setName(topic.name()).setTopicId(CatalogFeed.idOf(topic));
+            }
+        }
+        request.topics().removeIf(asked -> asked.partitions().isEmpty());
+        return unknown;
+    }
+
+    private static boolean wasWritten(OffsetCommitResponseData response) {
+        return response.topics().stream()
+                .flatMap(topic -> topic.partitions().stream())
+                .allMatch(partition -> partition.errorCode() == Errors.NONE.code());
+    }
+
+    /**
+     * A partition that turns out to exist is refused too, with an error that clients retry. Writing it now could undo a
+     * later commit that didn't have to wait.
+     */
+    private OffsetCommitResponseData refuse(List<Unknown> unknown, boolean synced, OffsetCommitResponseData response) {
+        Map<TopicRef, OffsetCommitResponseTopic> answers = new HashMap<>();
+        boolean byId = unknown.getFirst().topic().isById();
+        for (OffsetCommitResponseTopic answer : response.topics()) {
+            answers.put(byId ? TopicRef.withId(answer.topicId()) : TopicRef.named(answer.name()), answer);
+        }
+        for (Unknown each : unknown) {
+            Errors error = each.topic().check(each.partition(), each.topic().in(broker.cluster().catalog()));
+            if (!synced || error == Errors.NONE) {
+                error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+            }
+            answers.computeIfAbsent(
+                            each.topic(),
+                            ref -> new OffsetCommitResponseTopic()
+                                    .setName(ref.name())
+                                    .setTopicId(ref.id()))
+                    .partitions()
+                    .add(new OffsetCommitResponsePartition()
+                            .setPartitionIndex(each.partition())
+                            .setErrorCode(error.code()));
+        }
+        return response.setTopics(List.copyOf(answers.values()));
+    }
+}

@@ -1,0 +1,154 @@
+package quire.groups;
+
+import static quire.groups.Library.caller;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.kafka.ApiHandler;
+import quire.kafka.RequestContext;
+import quire.model.Topic;
+
+/** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
+final class OffsetFetchApi {
+    private final Broker broker;
+    private final Coordinator coordinator;
+
+    OffsetFetchApi(Broker broker, Coordinator coordinator) {
+        this.broker = broker;
+        this.coordinator = coordinator;
+    }
+
+    ApiHandler handler() {
+        return ApiHandler.of(ApiKeys.OFFSET_FETCH, OffsetFetchRequestData.class, 4 << 20, this::fetch);
+    }
+
+    private CompletableFuture<OffsetFetchResponseData> fetch(RequestContext context, OffsetFetchRequestData request) {
+        short version = context.version();
+        return Futures.all(groupsOf(request, version).stream()
+                        .map(group -> fetch(context, group, request.requireStable())
+                                .exceptionally(failure ->
+                                        OffsetFetchResponse.groupError(group, Errors.forException(failure), version)))
+                        .toList())
+                .thenApply(groups ->
+                        new OffsetFetchResponse.Builder(groups).build(version).data());
+    }
+
+    private static List<OffsetFetchRequestGroup> groupsOf(OffsetFetchRequestData request, short version) {
+        if (version >= OffsetFetchRequest.BATCH_MIN_VERSION) {
+            return request.groups();
+        }
+        return List.of(new OffsetFetchRequestGroup()
+                .setGroupId(request.groupId())
+                .setTopics(
+                        request.topics() == null
+                                ? null
+                                : request.topics().stream()
+                                        .map(topic -> asking(topic.name(), topic.partitionIndexes()))
+                                        .toList()));
+    }
+
+    private CompletableFuture<OffsetFetchResponseGroup> fetch(
+            RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
+        if (group.topics() == null) {
+            return coordinator.ask(group.groupId(), library -> fetchAll(library, context, group, stable));
+        }
+        boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked) != null);
+        return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
+                .thenCompose(current -> current
+                        ? coordinator.ask(group.groupId(), library -> fetchListed(library, context, group, stable))
+                        : CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()));
+    }
+
+    /** Asks twice: only when it is given topic ids can the library leave out offsets of a name's earlier topics. */
+    private CompletableFuture<OffsetFetchResponseGroup> fetchAll(
+            GroupCoordinator library, RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
+        return library.fetchOffsets(caller(context), group, stable).thenCompose(stored -> {
+            if (stored.topics().isEmpty()) {
+                return CompletableFuture.completedFuture(stored);
+            }
+            OffsetFetchRequestGroup listed = group.duplicate()
+                    .setTopics(stored.topics().stream()
+                            .map(topic -> asking(
+                                    topic.name(),
+                                    topic.partitions().stream()
+                                            .map(OffsetFetchResponsePartitions::partitionIndex)
+                                            .toList()))
+                            .toList());
+            // A coordinator's catalog has every topic that its predecessors knew, so these need no sync.
+            return fetchListed(library, context, listed, stable).thenApply(OffsetFetchApi::withoutAbsent);
+        });
+    }
+
+    private CompletableFuture<OffsetFetchResponseGroup> fetchListed(
+            GroupCoordinator library, RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
+        List<OffsetFetchRequestTopics> known = new ArrayList<>();
+        List<OffsetFetchResponseTopics> unknown = new ArrayList<>();
+        for (OffsetFetchRequestTopics asked : group.topics()) {
+            Topic topic = lookUp(asked);
+            if (topic == null) {
+                unknown.add(absent(asked));
+            } else {
+                known.add(asking(topic.name(), asked.partitionIndexes()).setTopicId(CatalogFeed.idOf(topic)));
+            }
+        }
+        OffsetFetchRequestGroup resolved = new OffsetFetchRequestGroup()
+                .setGroupId(group.groupId())
+                .setMemberId(group.memberId())
+                .setMemberEpoch(group.memberEpoch())
+                .setTopics(known);
+        return library.fetchOffsets(caller(context), resolved, stable).thenApply(answer -> {
+            if (answer.errorCode() != Errors.NONE.code()) {
+                return answer;
+            }
+            unknown.addAll(0, answer.topics());
+            return answer.setTopics(unknown);
+        });
+    }
+
+    private @Nullable Topic lookUp(OffsetFetchRequestTopics asked) {
+        return new TopicRef(asked.name(), asked.topicId()).in(broker.cluster().catalog());
+    }
+
+    private static OffsetFetchRequestTopics asking(String topic, List<Integer> partitions) {
+        return new OffsetFetchRequestTopics().setName(topic).setPartitionIndexes(partitions);
+    }
+
+    /** As in Kafka, an unknown name has no offsets, but an unknown id is an error. */
+    private static OffsetFetchResponseTopics absent(OffsetFetchRequestTopics asked) {
+        Errors error = new TopicRef(asked.name(), asked.topicId()).isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.NONE;
+        return new OffsetFetchResponseTopics()
+                .setName(asked.name())
+                .setTopicId(asked.topicId())
+                .setPartitions(new ArrayList<>(asked.partitionIndexes().stream()
+                        .map(index -> new OffsetFetchResponsePartitions()
+                                .setPartitionIndex(index)
+                                .setCommittedOffset(OffsetFetchResponse.INVALID_OFFSET)
+                                .setMetadata(OffsetFetchResponse.NO_METADATA)
+                                .setErrorCode(error.code()))
+                        .toList()));
+    }
+
+    private static OffsetFetchResponseGroup withoutAbsent(OffsetFetchResponseGroup group) {
+        for (OffsetFetchResponseTopics topic : group.topics()) {
+            topic.partitions().removeIf(partition -> partition.committedOffset() == OffsetFetchResponse.INVALID_OFFSET);
+        }
+        return group.setTopics(group.topics().stream()
+                .filter(topic -> !topic.partitions().isEmpty())
+                .toList());
+    }
+}

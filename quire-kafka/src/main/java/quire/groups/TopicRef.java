@@ -1,0 +1,38 @@
+package quire.groups;
+
+import java.util.UUID;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.model.Catalog;
+import quire.model.Topic;
+
+/** A topic as a request gives it: by name, or in newer versions by id alone. */
+record TopicRef(String name, Uuid id) {
+    static TopicRef named(String name) {
+        return new TopicRef(name, Uuid.ZERO_UUID);
+    }
+
+    static TopicRef withId(Uuid id) {
+        return new TopicRef("", id);
+    }
+
+    @Nullable
+    Topic in(Catalog catalog) {
+        return isById()
+                ? catalog.topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()))
+                : catalog.topic(name);
+    }
+
+    /** Why a partition of this topic is not in the catalog, or NONE if it is. */
+    Errors check(int partition, @Nullable Topic found) {
+        if (found == null) {
+            return isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+        }
+        return partition >= 0 && partition < found.partitionCount() ? Errors.NONE : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    }
+
+    boolean isById() {
+        return !id.equals(Uuid.ZERO_UUID);
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * Consumer groups: Kafka's group coordinator library, embedded over Quire's journals.
+ *
+ * <p>Groups are hashed to shards, which are the partitions of an internal topic. The node that leads a shard's journal
+ * coordinates its groups. This package gives the library a log ({@link quire.groups.ShardLog}), a view of the catalog
+ * ({@link quire.groups.CatalogFeed}) and its elections ({@link quire.groups.Shards}), and keeps a deposed node's answers
+ * from reaching clients ({@link quire.groups.Coordinator}).
+ *
+ * <p>It touches the node only through {@link quire.broker.Broker}, and no other package touches the library.
+ */
+package quire.groups;
