@@ -88,7 +88,8 @@ final class CatalogFeed implements AutoCloseable {
         }
     }
 
-    private TopicsImage update(TopicsImage topics, @Nullable TopicImage known, @Nullable Topic now, MetadataDelta delta) {
+    private TopicsImage update(
+            TopicsImage topics, @Nullable TopicImage known, @Nullable Topic now, MetadataDelta delta) {
         TopicsImage updated = topics;
         if (known != null && (now == null || !known.id().equals(idOf(now)))) {
             delta.getOrCreateTopicsDelta().replay(new RemoveTopicRecord().setTopicId(known.id()));

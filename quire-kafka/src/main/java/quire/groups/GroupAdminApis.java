@@ -49,7 +49,8 @@ final class GroupAdminApis {
     }
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
-        return coordinator.askAll(library -> library.listGroups(caller(context), request), new ListGroupsResponseData());
+        return coordinator.askAll(
+                library -> library.listGroups(caller(context), request), new ListGroupsResponseData());
     }
 
     private CompletableFuture<DescribeGroupsResponseData> describe(
@@ -72,7 +73,8 @@ final class GroupAdminApis {
                 .thenApply(groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
     }
 
-    private CompletableFuture<DeleteGroupsResponseData> delete(RequestContext context, DeleteGroupsRequestData request) {
+    private CompletableFuture<DeleteGroupsResponseData> delete(
+            RequestContext context, DeleteGroupsRequestData request) {
         return this.<DeletableGroupResult>askEach(
                         request.groupsNames(),
                         (library, ids) -> library.deleteGroups(caller(context), ids, BufferSupplier.NO_CACHING),
@@ -87,7 +89,8 @@ final class GroupAdminApis {
     private CompletableFuture<OffsetDeleteResponseData> deleteOffsets(
             RequestContext context, OffsetDeleteRequestData request) {
         return coordinator.ask(
-                request.groupId(), library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
+                request.groupId(),
+                library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
     }
 
     /** One at a time, so that a shard that has moved fails only its own groups. */

@@ -13,7 +13,10 @@ public final class Groups implements AutoCloseable {
     private Groups(Broker broker) {
         coordinator = new Coordinator(broker);
         handlers = Stream.of(
-                        List.of(new FindCoordinatorApi(broker).handler(), new OffsetCommitApi(broker, coordinator).handler(), new OffsetFetchApi(broker, coordinator).handler()),
+                        List.of(
+                                new FindCoordinatorApi(broker).handler(),
+                                new OffsetCommitApi(broker, coordinator).handler(),
+                                new OffsetFetchApi(broker, coordinator).handler()),
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(coordinator).handlers())
                 .flatMap(List::stream)

@@ -85,7 +85,8 @@ final class Library {
 
     private static final class NoShareGroups implements PartitionMetadataClient {
         @Override
-        public Map<TopicPartition, CompletableFuture<OffsetResponse>> listLatestOffsets(Set<TopicPartition> partitions) {
+        public Map<TopicPartition, CompletableFuture<OffsetResponse>> listLatestOffsets(
+                Set<TopicPartition> partitions) {
             throw new UnsupportedOperationException("share groups are not advertised");
         }
 

@@ -18,7 +18,6 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
-import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -53,7 +52,9 @@ final class MembershipApis {
     private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         return coordinator
-                .ask(request.groupId(), library -> library.joinGroup(caller(context), normal, BufferSupplier.NO_CACHING))
+                .ask(
+                        request.groupId(),
+                        library -> library.joinGroup(caller(context), normal, BufferSupplier.NO_CACHING))
                 .exceptionally(failure -> new JoinGroupResponseData()
                         .setMemberId(request.memberId())
                         .setErrorCode(Errors.forException(failure).code()))
@@ -93,7 +94,10 @@ final class MembershipApis {
     private CompletableFuture<LeaveGroupResponseData> leave(RequestContext context, LeaveGroupRequestData request) {
         LeaveGroupRequestData normal = context.version() >= 3
                 ? request
-: new LeaveGroupRequestData().setGroupId(request.groupId()).setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(request.memberId())));
+                : new LeaveGroupRequestData()
+                        .setGroupId(request.groupId())
+                        .setMembers(
+                                List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(request.memberId())));
         return coordinator
                 .ask(request.groupId(), library -> library.leaveGroup(caller(context), normal))
                 .thenApply(response -> new LeaveGroupResponse(response, context.version()).data());

@@ -37,7 +37,8 @@ final class OffsetCommitApi {
         return ApiHandler.of(ApiKeys.OFFSET_COMMIT, OffsetCommitRequestData.class, 4 << 20, this::commit);
     }
 
-    private CompletableFuture<OffsetCommitResponseData> commit(RequestContext context, OffsetCommitRequestData request) {
+    private CompletableFuture<OffsetCommitResponseData> commit(
+            RequestContext context, OffsetCommitRequestData request) {
         List<Unknown> unknown = takeOutUnknown(request);
         CompletableFuture<OffsetCommitResponseData> committed = coordinator
                 .ask(
@@ -84,7 +85,8 @@ final class OffsetCommitApi {
             answers.put(byId ? TopicRef.withId(answer.topicId()) : TopicRef.named(answer.name()), answer);
         }
         for (Unknown each : unknown) {
-            Errors error = each.topic().check(each.partition(), each.topic().in(broker.cluster().catalog()));
+            Errors error = each.topic()
+                    .check(each.partition(), each.topic().in(broker.cluster().catalog()));
             if (!synced || error == Errors.NONE) {
                 error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
             }

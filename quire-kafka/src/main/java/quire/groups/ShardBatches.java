@@ -45,7 +45,8 @@ final class ShardBatches {
         long bytes = 0;
         for (int index = 0; index < records.size(); index++) {
             SimpleRecord record = records.get(index);
-            int size = record.key().remaining() + (record.value() == null ? 0 : record.value().remaining());
+            int size = record.key().remaining()
+                    + (record.value() == null ? 0 : record.value().remaining());
             if (index > from && bytes + size > TARGET_BYTES) {
                 batches.add(encode(records.subList(from, index)));
                 from = index;

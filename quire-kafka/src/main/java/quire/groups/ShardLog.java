@@ -74,7 +74,8 @@ final class ShardLog {
     long append(MemoryRecords records) {
         List<byte[]> batches = ShardBatches.ofWrite(records);
         live.apply(records);
-        long endPosition = position + batches.stream().mapToInt(Batches::recordCount).sum();
+        long endPosition =
+                position + batches.stream().mapToInt(Batches::recordCount).sum();
         CompletableFuture<Void> committed = write(batches, () -> reportCommitted(endPosition));
         position = endPosition;
         if (logBytes > GROWTH_FACTOR * live.bytes() + SLACK_BYTES && !ended) {

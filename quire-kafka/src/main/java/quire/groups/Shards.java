@@ -37,9 +37,8 @@ final class Shards implements Broker.Listener, AutoCloseable {
         this.storage = new LibraryStorage(broker.cluster().catalog());
         this.library = Library.start(broker.nodeId(), topic.partitionCount(), storage);
         this.feed = new CatalogFeed(broker.cluster().catalog(), library);
-        this.shards = IntStream.range(0, topic.partitionCount())
-                .mapToObj(Shard::new)
-                .toList();
+        this.shards =
+                IntStream.range(0, topic.partitionCount()).mapToObj(Shard::new).toList();
     }
 
     /** To be called on the worker. */
@@ -130,7 +129,10 @@ final class Shards implements Broker.Listener, AutoCloseable {
 
         private void readAgain(Tenure reader, Throwable failure) {
             if (Integer.bitCount(++reader.failedReads) == 1) {
-                LOG.warn("Can't read shard {} of the consumer groups yet, and will retry: {}", index, failure.toString());
+                LOG.warn(
+                        "Can't read shard {} of the consumer groups yet, and will retry: {}",
+                        index,
+                        failure.toString());
             }
             worker.runAfter(RETRY_DELAY.multipliedBy(Math.min(reader.failedReads, 10)), () -> read(reader));
         }

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public volatile CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
     /** Makes every read take the path that a backlog takes. */
     public volatile boolean readsFromDisk;
+    /** Makes reads from disk fail, as they do while damage is being mended. */
+    public volatile boolean damaged;
+    /** Decides each append's outcome. With TIMED_OUT it is appended all the same; with other failures it is not. */
+    public volatile Function<byte[], Outcome> appendFault = _ -> Outcome.OK;
 
     /** @param port where clients are told that this node listens */
     public InMemoryBroker(int port) {
@@ -171,9 +176,15 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         if (expectedOffset != ANY_OFFSET && expectedOffset != log.nextOffset) {
             return AppendResult.refused(Outcome.UNEXPECTED_OFFSET);
         }
+        Outcome outcome = appendFault.apply(batch);
+        if (outcome != Outcome.OK && outcome != Outcome.TIMED_OUT) {
+            return AppendResult.refused(outcome);
+        }
         long baseOffset = log.append(id, batch, journal.epoch());
         listeners.forEach(listener -> listener.committed(id));
-        return new AppendResult(Outcome.OK, baseOffset, log.startOffset);
+        return outcome == Outcome.OK
+                ? new AppendResult(outcome, baseOffset, log.startOffset)
+                : AppendResult.refused(outcome);
     }
 
     @Override

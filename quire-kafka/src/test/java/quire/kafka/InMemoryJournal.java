@@ -82,6 +82,9 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
 
     @Override
     public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+        if (broker.damaged) {
+            return CompletableFuture.failedFuture(new IllegalStateException("bad checksum"));
+        }
         return broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, maxBytes));
     }
 

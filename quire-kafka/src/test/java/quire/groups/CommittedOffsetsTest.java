@@ -1,0 +1,199 @@
+package quire.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.groups.GroupsFixture.TOPIC;
+import static quire.groups.GroupsFixture.eventually;
+
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.broker.Outcome;
+import quire.kafka.InMemoryBroker;
+import quire.model.Batches;
+import quire.model.Change;
+
+class CommittedOffsetsTest {
+    private final GroupsFixture groups = GroupsFixture.inUse();
+    private final InMemoryBroker broker = groups.broker;
+
+    @AfterEach
+    void close() {
+        groups.close();
+    }
+
+    @Test
+    void aCommitIsConfirmedOnlyOnceItsJournalHasCommittedIt() {
+        groups.commit(5);
+        broker.holdAppends(true);
+        CompletableFuture<Errors> commit = groups.tryCommit(TOPIC, 1, 6);
+        eventually(broker::heldAppends, held -> held == 1);
+
+        assertThat(groups.committedOffset()).isEqualTo(5);
+        assertThat(commit).isNotDone();
+
+        broker.holdAppends(false);
+        assertThat(commit.join()).isEqualTo(Errors.NONE);
+        groups.failOver();
+        assertThat(groups.committedOffset()).isEqualTo(6);
+    }
+
+    @Test
+    void aCoordinatorThatCannotShowThatItStillLeadsGivesNoOffsets() {
+        groups.commit(5);
+        broker.confirmed = CompletableFuture.completedFuture(false);
+
+        assertThat(groups.tryFetch(TOPIC).join().errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+        assertThat(groups.tryFetch(null).join().errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
+    }
+
+    @Test
+    void aWriteCannotOvertakeOneThatFailed() {
+        groups.commit(5);
+        broker.holdAppends(true);
+        CompletableFuture<Errors> refused = groups.tryCommit(TOPIC, 1, 6);
+        eventually(broker::heldAppends, held -> held == 1);
+        CompletableFuture<Errors> behindIt = groups.tryCommit(TOPIC, 1, 7);
+        eventually(broker::heldAppends, held -> held == 2);
+
+        AtomicBoolean first = new AtomicBoolean(true);
+        broker.appendFault = _ -> first.getAndSet(false) ? Outcome.UNAVAILABLE : Outcome.OK;
+        broker.holdAppends(false);
+
+        assertThat(List.of(refused.join(), behindIt.join())).containsOnly(Errors.NOT_COORDINATOR);
+        assertThat(groups.committedOffset()).isEqualTo(5);
+        groups.commit(8);
+        assertThat(groups.committedOffset()).isEqualTo(8);
+    }
+
+    @Test
+    void aNewCoordinatorWaitsOutDamageInsteadOfStartingEmpty() {
+        groups.commit(5);
+        groups.loseLeadership();
+        broker.damaged = true;
+        groups.regainLeadership();
+        for (int attempt = 0; attempt < 1000; attempt++) {
+            assertThat(groups.tryFetch(TOPIC).join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        }
+
+        broker.damaged = false;
+        assertThat(groups.committedOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void confirmedCommitsNeverReadBackLowerThroughElectionsAndFailedWrites() {
+        Random faults = new Random(1);
+        Random elections = new Random(2);
+        broker.appendFault = _ -> switch (faults.nextInt(100)) {
+            case 0 -> Outcome.TIMED_OUT;
+            case 1 -> Outcome.UNAVAILABLE;
+            default -> Outcome.OK;
+        };
+        long confirmed = -1;
+        for (long offset = 0; offset < 1500; offset++) {
+            CompletableFuture<Errors> commit = groups.tryCommit(TOPIC, 4, offset);
+            for (int flaps = elections.nextInt(30); flaps < 3; flaps++) {
+                groups.regainLeadership();
+            }
+            confirmed = commit.join() == Errors.NONE ? offset : confirmed;
+            assertThat(groups.committedOffset()).isBetween(confirmed, offset);
+        }
+        assertThat(confirmed).isGreaterThan(1400);
+    }
+
+    @Test
+    void aShardsSizeFollowsItsOffsetsAndNotTheirHistory() {
+        broker.createTopic("acme.quiet", 1);
+        groups.tryCommit("acme.quiet", 1, 77).join();
+        for (long offset = 0; offset < 5000; offset++) {
+            groups.commit(offset);
+        }
+
+        assertThat(groups.shardBytes()).as("700 KB were written").isLessThan(40_000);
+        groups.failOver();
+        assertThat(offsetsOf("acme.quiet")).containsExactly(77L);
+        assertThat(groups.committedOffset()).isEqualTo(4999);
+    }
+
+    @Test
+    void aCompactionThatStopsHalfwayLosesNothingAndTheNextOneFinishesTheJob() {
+        int partitions = 20_000;
+        broker.createTopic("acme.wide", partitions);
+        for (long offset = 1; offset <= 2; offset++) {
+            assertThat(groups.tryCommit("acme.wide", partitions, offset).join()).isEqualTo(Errors.NONE);
+        }
+        groups.tryCommit("acme.wide", partitions / 2, 2).join();
+        AtomicInteger copies = new AtomicInteger();
+        broker.appendFault = batch ->
+                Batches.recordCount(batch) > 1000 && copies.incrementAndGet() == 3 ? Outcome.NOT_LEADER : Outcome.OK;
+        eventually(
+                () -> groups.tryCommit("acme.wide", 1000, 2)
+                        .thenApply(_ -> copies.get())
+                        .join(),
+                seen -> seen >= 3);
+        groups.failOver();
+        long interruptedBytes = groups.shardBytes();
+
+        assertThat(offsetsOf("acme.wide")).hasSize(partitions).containsOnly(2L);
+        groups.commit(1);
+        eventually(groups::shardBytes, bytes -> bytes < interruptedBytes / 3);
+        groups.failOver();
+        assertThat(offsetsOf("acme.wide")).hasSize(partitions).containsOnly(2L);
+    }
+
+    @Test
+    void aTopicIsCalledUnknownOnlyByAnUpToDateCatalog() {
+        assertThat(groups.tryCommit("acme.never", 1, 1).join()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(groups.tryCommit(TOPIC, 5, 1).join()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+        broker.synced = new CompletableFuture<>();
+        CompletableFuture<Errors> early = groups.tryCommit("acme.new", 1, 1);
+        broker.createTopic("acme.new", 1);
+        broker.synced.complete(true);
+        assertThat(early.join()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        broker.synced = CompletableFuture.completedFuture(false);
+        assertThat(groups.tryCommit("acme.never", 1, 1).join()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        assertThat(groups.tryFetch("acme.never").join().errorCode())
+                .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(groups.tryCommit("acme.new", 1, 1).join()).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aTopicDoesNotInheritTheOffsetsOfAnEarlierOneOfItsName() {
+        groups.commit(5);
+        recreateTopic();
+
+        assertThat(groups.committedOffset()).isEqualTo(-1);
+        assertThat(groups.fetch(null).topics()).isEmpty();
+    }
+
+    @Test
+    void norIfThatOneWasDeletedWhileTheShardWasElsewhere() {
+        groups.commit(5);
+        groups.loseLeadership();
+        recreateTopic();
+        groups.regainLeadership();
+
+        assertThat(groups.committedOffset()).isEqualTo(-1);
+        assertThat(groups.fetch(null).topics()).isEmpty();
+    }
+
+    private void recreateTopic() {
+        broker.change(new Change.RemoveTopic(groups.topic(TOPIC).number()));
+        broker.createTopic(TOPIC, 4);
+    }
+
+    private List<Long> offsetsOf(String topic) {
+        return groups.fetch(null).topics().stream()
+                .filter(each -> each.name().equals(topic))
+                .flatMap(each -> each.partitions().stream())
+                .map(OffsetFetchResponsePartitions::committedOffset)
+                .toList();
+    }
+}

@@ -1,0 +1,174 @@
+package quire.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.security.auth.KafkaPrincipal;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.ApiHandler;
+import quire.kafka.InMemoryBroker;
+import quire.kafka.InternalTopics;
+import quire.kafka.RequestContext;
+import quire.model.Topic;
+
+/** Groups on an in-memory broker, asked through their handlers. Requests and answers pass through the wire codec. */
+final class GroupsFixture implements AutoCloseable {
+    static final String GROUP = "acme.billing";
+    static final String TOPIC = "acme.orders";
+    static final int OTHER_NODE = 2;
+
+    final InMemoryBroker broker = new InMemoryBroker(9092);
+    private final Groups groups = Groups.start(broker);
+
+    static GroupsFixture inUse() {
+        GroupsFixture fixture = new GroupsFixture();
+        fixture.broker.addNode(OTHER_NODE, 9192);
+        fixture.broker.createTopic(TOPIC, 4);
+        fixture.send(new FindCoordinatorRequestData().setKey(GROUP), 2).join();
+        fixture.committedOffset();
+        return fixture;
+    }
+
+    @SuppressWarnings("unchecked")
+    <T extends ApiMessage> CompletableFuture<T> send(ApiMessage request, int version) {
+        ApiHandler handler = groups.handlers().stream()
+                .filter(each -> each.key().id == request.apiKey())
+                .findFirst()
+                .orElseThrow();
+        ApiMessageType type = handler.key().messageType;
+        RequestContext context = new RequestContext(
+                new RequestHeader(handler.key(), (short) version, "test", 1),
+                new InetSocketAddress("127.0.0.1", 1),
+                KafkaPrincipal.ANONYMOUS);
+        return handler.action()
+                .apply(context, overTheWire(request, type.newRequest(), version))
+                .thenApply(response -> (T) overTheWire(response, type.newResponse(), version));
+    }
+
+    <T extends ApiMessage> T ask(ApiMessage request, int version) {
+        return this.<T>send(request, version).join();
+    }
+
+    private static ApiMessage overTheWire(ApiMessage sent, ApiMessage received, int version) {
+        received.read(MessageUtil.toByteBufferAccessor(sent, (short) version), (short) version);
+        return received;
+    }
+
+    static OffsetCommitRequestData commitRequest(String topic, int partitions, long offset) {
+        return new OffsetCommitRequestData()
+                .setGroupId(GROUP)
+                .setTopics(List.of(new OffsetCommitRequestTopic()
+                        .setName(topic)
+                        .setPartitions(IntStream.range(0, partitions)
+                                .mapToObj(index -> new OffsetCommitRequestPartition()
+                                        .setPartitionIndex(index)
+                                        .setCommittedOffset(offset))
+                                .toList())));
+    }
+
+    /** One try. Gives the last partition's error. */
+    CompletableFuture<Errors> tryCommit(String topic, int partitions, long offset) {
+        return this.<OffsetCommitResponseData>send(commitRequest(topic, partitions, offset), 9)
+                .thenApply(response -> Errors.forCode(
+                        response.topics().getFirst().partitions().getLast().errorCode()));
+    }
+
+    void commit(long offset) {
+        eventually(() -> tryCommit(TOPIC, 1, offset).join(), Errors.NONE::equals);
+    }
+
+    /** One try, for partition 0 of a topic, or for all the group's offsets. */
+    CompletableFuture<OffsetFetchResponseGroup> tryFetch(@Nullable String topic) {
+        var group = new OffsetFetchRequestGroup()
+                .setGroupId(GROUP)
+                .setTopics(
+                        topic == null
+                                ? null
+                                : List.of(new OffsetFetchRequestTopics()
+                                        .setName(topic)
+                                        .setPartitionIndexes(List.of(0))));
+        return this.<OffsetFetchResponseData>send(new OffsetFetchRequestData().setGroups(List.of(group)), 9)
+                .thenApply(response -> response.groups().getFirst());
+    }
+
+    OffsetFetchResponseGroup fetch(@Nullable String topic) {
+        return eventually(() -> tryFetch(topic).join(), answer -> answer.errorCode() == 0);
+    }
+
+    long committedOffset() {
+        return fetch(TOPIC).topics().getFirst().partitions().getFirst().committedOffset();
+    }
+
+    Topic topic(String name) {
+        return Objects.requireNonNull(broker.cluster().catalog().topic(name));
+    }
+
+    int journal() {
+        return topic(InternalTopics.GROUPS).journalOf(shard());
+    }
+
+    long shardBytes() {
+        return Objects.requireNonNull(broker.led(journal()))
+                .retainedBytes(topic(InternalTopics.GROUPS).partitionId(shard()));
+    }
+
+    private int shard() {
+        return Shards.shardOf(GROUP, topic(InternalTopics.GROUPS));
+    }
+
+    void loseLeadership() {
+        broker.setLeader(journal(), OTHER_NODE);
+        eventually(() -> tryFetch(TOPIC).join().errorCode(), code -> code == Errors.NOT_COORDINATOR.code());
+    }
+
+    void regainLeadership() {
+        broker.setLeader(journal(), InMemoryBroker.NODE);
+    }
+
+    /** Afterwards the group's state is only what its journal held. */
+    void failOver() {
+        loseLeadership();
+        regainLeadership();
+        committedOffset();
+    }
+
+    static <T> T eventually(Supplier<T> attempt, Predicate<T> wanted) {
+        long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+        T result = attempt.get();
+        while (!wanted.test(result) && System.nanoTime() < deadline) {
+            LockSupport.parkNanos(2_000_000);
+            result = attempt.get();
+        }
+        assertThat(result).matches(wanted);
+        return result;
+    }
+
+    @Override
+    public void close() {
+        groups.close();
+        broker.close();
+    }
+}
