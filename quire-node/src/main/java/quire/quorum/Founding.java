@@ -1,0 +1,49 @@
+package quire.quorum;
+
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which cluster a voter belongs to.
+ *
+ * <p>Only the voter with the lowest id ever invents a cluster id, only when every disk is new, and it saves the id before
+ * telling anyone. The others copy it. So a crash at any step leaves either no id or one.
+ */
+final class Founding {
+    sealed interface Verdict {}
+
+    record Stay() implements Verdict {}
+
+    record Found() implements Verdict {}
+
+    record Join(long clusterId) implements Verdict {}
+
+    /** This voter's disk is from another cluster than the majority's. */
+    record Leave(long theirClusterId) implements Verdict {}
+
+    private Founding() {}
+
+    static Verdict decide(Report own, Survey survey) {
+        if (own.stage() != VoteGate.Stage.WAITING) {
+            return new Stay(); // It has already met a majority of its own cluster.
+        }
+        Map<Long, Long> votersByCluster = survey.answers().values().stream()
+                .filter(answer -> answer.clusterId() != Report.NO_CLUSTER)
+                .collect(Collectors.groupingBy(Report::clusterId, Collectors.counting()));
+        boolean homeless = own.clusterId() == Report.NO_CLUSTER;
+        for (var cluster : votersByCluster.entrySet()) {
+            if (cluster.getValue() >= survey.majority() && cluster.getKey() != own.clusterId()) {
+                return homeless ? new Join(cluster.getKey()) : new Leave(cluster.getKey());
+            }
+        }
+        // A minority's id may be a stray disk's, so it is taken only when nobody could contradict it.
+        if (homeless && votersByCluster.size() == 1 && (survey.allAnswered() || survey.excuses(own))) {
+            return new Join(votersByCluster.keySet().iterator().next());
+        }
+        boolean allNew = own.disk() == DiskState.NEW
+                && survey.countWith(DiskState.NEW) == survey.others().size();
+        boolean mayFound = allNew || (survey.allAnswered() && survey.excuses(own));
+        boolean lowest = survey.others().stream().allMatch(other -> survey.self() < other);
+        return homeless && votersByCluster.isEmpty() && mayFound && lowest ? new Found() : new Stay();
+    }
+}

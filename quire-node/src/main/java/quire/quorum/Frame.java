@@ -1,0 +1,77 @@
+package quire.quorum;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.ProtocolException;
+
+/**
+ * A request or its reply on the quorum's port. A connection carries one exchange at a time. Big-endian.
+ *
+ * <pre>
+ * byte size field
+ *    0    2 format     0x5101
+ *    2    1 kind
+ *    3    4 from
+ *    7    4 to
+ *   11    8 clusterId  the sender's
+ *   19    8 token      in a request, the sender's boot; in a reply, its stamp
+ *   27    4 length
+ *   31    n body       a {@link Report}, or one of Ratis's protocol buffers
+ * </pre>
+ */
+record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] body) {
+    /** Sent by ordinal. */
+    enum Kind {
+        SURVEY,
+        VOTE,
+        APPEND,
+        SNAPSHOT,
+        STAND,
+        ANSWER,
+        /** The follower is alive, but its disk hasn't finished. */
+        BUSY,
+        REFUSED
+    }
+
+    static final byte[] EMPTY = new byte[0];
+    private static final short FORMAT = 0x5101;
+    private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_ENTRY_BYTES;
+
+    Frame refusal() {
+        return new Frame(Kind.REFUSED, to, from, Report.NO_CLUSTER, 0, EMPTY);
+    }
+
+    void write(DataOutputStream out) throws IOException {
+        out.writeShort(FORMAT);
+        out.writeByte(kind.ordinal());
+        out.writeInt(from);
+        out.writeInt(to);
+        out.writeLong(clusterId);
+        out.writeLong(token);
+        out.writeInt(body.length);
+        out.write(body);
+        out.flush();
+    }
+
+    static Frame read(DataInputStream in) throws IOException {
+        if (in.readShort() != FORMAT) {
+            throw new ProtocolException("Not a quorum message of a known format");
+        }
+        int kind = in.readUnsignedByte();
+        int from = in.readInt();
+        int to = in.readInt();
+        long clusterId = in.readLong();
+        long token = in.readLong();
+        int length = in.readInt();
+        if (kind >= Kind.values().length || length < 0 || length > MAX_BODY_BYTES) {
+            throw new ProtocolException("Malformed quorum message");
+        }
+        byte[] body = in.readNBytes(length); // Allocates only as the bytes arrive.
+        if (body.length < length) {
+            throw new EOFException();
+        }
+        return new Frame(Kind.values()[kind], from, to, clusterId, token, body);
+    }
+}

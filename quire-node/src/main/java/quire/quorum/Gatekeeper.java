@@ -1,0 +1,111 @@
+package quire.quorum;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies the gate's and the founding's rules to one start of a voter, and saves what they decide before it takes effect.
+ * Only one thread may call {@link #review}; any may call the rest, which never block.
+ */
+final class Gatekeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(Gatekeeper.class);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final Path directory;
+    private final long boot = RANDOM.nextLong();
+    private final Stamps stamps = new Stamps(RANDOM::nextLong);
+    private volatile Identity identity;
+    private volatile VoteGate gate = VoteGate.CLOSED;
+    private volatile Survey survey;
+    private volatile Set<Long> excusedBoots = Set.of();
+
+    Gatekeeper(QuorumConfig config, Identity identity) {
+        this.directory = config.directory();
+        this.identity = identity;
+        List<Integer> others =
+                config.others().stream().map(QuorumConfig.Voter::id).toList();
+        survey = Survey.begin(config.nodeId(), others);
+    }
+
+    VoteGate gate() {
+        return gate;
+    }
+
+    Stamps stamps() {
+        return stamps;
+    }
+
+    Survey survey() {
+        return survey;
+    }
+
+    long clusterId() {
+        return identity.clusterId();
+    }
+
+    Frame request(Frame.Kind kind, int to, byte[] body) {
+        return new Frame(kind, identity.nodeId(), to, clusterId(), boot, body);
+    }
+
+    Frame reply(Frame.Kind kind, int to, byte[] body) {
+        return new Frame(kind, identity.nodeId(), to, clusterId(), stamps.own(), body);
+    }
+
+    Report report(long ratisTerm, LogEnd logEnd, int leaderId) {
+        VoteGate.Stage stage = gate.stage(); // Read first, as it is published last.
+        Identity saved = identity;
+        long term = Math.max(ratisTerm, saved.termFloor());
+        return new Report(saved.clusterId(), boot, saved.disk(), stage, term, logEnd, leaderId, excusedBoots);
+    }
+
+    synchronized void heard(int voter, @Nullable Report answer) {
+        survey = survey.with(voter, answer);
+    }
+
+    /** Covers only the voters that are held up now, so that it can't excuse a later start that nobody has judged. */
+    synchronized void acceptLoss() {
+        Set<Long> boots = new HashSet<>(excusedBoots);
+        if (gate.stage() != VoteGate.Stage.OPEN) {
+            boots.add(boot);
+        }
+        survey.within(clusterId()).answers().values().stream()
+                .filter(answer -> answer.stage() != VoteGate.Stage.OPEN)
+                .forEach(answer -> boots.add(answer.boot()));
+        excusedBoots = boots;
+        LOG.warn("The operator accepts loss: going ahead without controllers {}", survey.silent());
+    }
+
+    /** Returns whether anything changed, in which case another review may get further. */
+    boolean review(Report own, LogEnd flushed) throws IOException {
+        Survey heard = survey;
+        VoteGate nextGate = gate.review(own, flushed, heard);
+        Identity next = switch (Founding.decide(own, heard)) {
+            case Founding.Stay _ -> identity;
+            case Founding.Found _ -> identity.inCluster(RANDOM.nextLong(1, Long.MAX_VALUE));
+            case Founding.Join(long clusterId) -> identity.inCluster(clusterId);
+            case Founding.Leave(long theirs) -> throw ForeignDiskException.ofCluster(directory, clusterId(), theirs);
+        };
+        next = next.withTermFloor(Math.max(next.termFloor(), nextGate.termFloor()));
+        if (nextGate.stage() == VoteGate.Stage.OPEN && !flushed.isEmpty()) {
+            next = next.with(DiskState.KEPT);
+        }
+        if (next.equals(identity) && nextGate.equals(gate)) {
+            return false;
+        }
+        if (!next.equals(identity)) {
+            identity = next.save(directory);
+        }
+        if (nextGate.stage() == VoteGate.Stage.OPEN && gate.stage() != VoteGate.Stage.OPEN) {
+            LOG.info("Controller {} may vote in cluster {}", next.nodeId(), next.clusterId());
+        }
+        gate = nextGate;
+        return true;
+    }
+}

@@ -1,0 +1,133 @@
+package quire.quorum;
+
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Lets the other voters' requests through the gate to Ratis. */
+final class Inbound {
+    private static final Logger LOG = LoggerFactory.getLogger(Inbound.class);
+    /** A leader that heard nothing while a disk was slow would think itself cut off. */
+    private static final long BUSY_AFTER_MILLIS = 200;
+
+    private final RaftServer server;
+    private final LocalLog log;
+    private final Gatekeeper keeper;
+    private final Trouble trouble;
+    private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+
+    Inbound(RaftServer.Division division, Gatekeeper keeper, Trouble trouble) {
+        this.server = division.getRaftServer();
+        this.log = new LocalLog(division);
+        this.keeper = keeper;
+        this.trouble = trouble;
+    }
+
+    Frame answer(Frame request) {
+        if (request.clusterId() != keeper.clusterId() || keeper.gate().stage() == VoteGate.Stage.WAITING) {
+            return request.refusal();
+        }
+        try {
+            return switch (request.kind()) {
+                case VOTE -> reply(request, vote(RequestVoteRequestProto.parseFrom(request.body())));
+                case APPEND -> reply(request, append(AppendEntriesRequestProto.parseFrom(request.body())));
+                case SNAPSHOT -> install(request);
+                case STAND ->
+                    keeper.gate().stage() == VoteGate.Stage.OPEN
+                            ? reply(
+                                    request,
+                                    server.startLeaderElection(
+                                            StartLeaderElectionRequestProto.parseFrom(request.body())))
+                            : request.refusal();
+                default -> request.refusal();
+            };
+        } catch (TimeoutException _) {
+            return keeper.reply(Frame.Kind.BUSY, request.from(), Frame.EMPTY);
+        } catch (InvalidProtocolBufferException | InterruptedException _) {
+            return request.refusal();
+        } catch (IOException | ExecutionException | RuntimeException e) {
+            trouble.restart(e.toString());
+            return request.refusal();
+        }
+    }
+
+    private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+        VoteGate gate = keeper.gate();
+        LogEnd candidate = LocalLog.of(request.getCandidateLastEntry());
+        // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that.
+        if (!gate.mayVoteFor(Outbound.termSought(request), candidate) || !candidate.reaches(log.end())) {
+            return Outbound.denial(request, gate.termFloor());
+        }
+        // Ratis's candidates ignore voters that show an empty log. The gate makes their votes safe, and we may need
+        // them.
+        return server.requestVote(request).toBuilder().clearLastEntry().build();
+    }
+
+    /** One at a time: Ratis acknowledges an entry that it already holds without waiting for its flush. */
+    private synchronized AppendEntriesReplyProto append(AppendEntriesRequestProto request)
+            throws IOException, ExecutionException, InterruptedException, TimeoutException {
+        VoteGate gate = keeper.gate();
+        if (!gate.mayFollow(request.getLeaderTerm())) {
+            return AppendEntriesReplyProto.newBuilder()
+                    .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
+                    .setTerm(gate.termFloor())
+                    .build();
+        }
+        lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
+        if (contradictsCommitted(request)) {
+            trouble.diverged();
+            throw new IOException("The leader's log contradicts entries committed here");
+        }
+        var appended = ((RaftServerAsynchronousProtocol) log.division()).appendEntriesAsync(request);
+        lastAppend = appended;
+        return appended.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Happens only to a voter that was away when the operator accepted loss. */
+    private boolean contradictsCommitted(AppendEntriesRequestProto request) {
+        LogEnd committed = log.committed();
+        LogEnd theirs = LocalLog.of(request.getPreviousLog());
+        return theirs.index() <= committed.index() && theirs.term() > committed.term();
+    }
+
+    private synchronized Frame install(Frame frame)
+            throws IOException, ExecutionException, InterruptedException, TimeoutException {
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
+        if (!keeper.gate().mayFollow(request.getLeaderTerm())) {
+            return frame.refusal();
+        }
+        lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
+        if (log.division().getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
+            return frame.refusal(); // Ratis would lose track of a snapshot that arrives while it loads the last one.
+        }
+        try {
+            return reply(frame, server.installSnapshot(request));
+        } catch (IOException e) {
+            if (request.getSnapshotChunk().getRequestIndex() == 0
+                    || request.getSnapshotChunk().getDone()) {
+                throw e;
+            }
+            LOG.debug("A snapshot's transfer broke off, and the leader will begin again: {}", e.toString());
+            return frame.refusal();
+        }
+    }
+
+    private Frame reply(Frame request, MessageLite body) {
+        return keeper.reply(Frame.Kind.ANSWER, request.from(), body.toByteArray());
+    }
+}

@@ -1,0 +1,170 @@
+package quire.quorum;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.Timestamp;
+
+/**
+ * One term as leader: which acknowledgements count, and whether a majority still follow.
+ *
+ * <p>It confirms leadership itself because Ratis's linearizable read skips its heartbeats when the commit index hasn't
+ * moved since the last read, and so answers for a leader that has been deposed.
+ */
+final class Leadership {
+    /** What held just before a request was sent. */
+    record Attempt(Stamps.Round round, long confirmationsAsked) {}
+
+    private record Confirmation(long number, long commitIndex, CompletableFuture<Void> done) {}
+
+    private static final long CUT_OFF_AFTER_MILLIS = 1200;
+    private static final long HANDOVER_FRESH_MILLIS = 500;
+
+    private final RaftServer.Division division;
+    private final LeaderState state;
+    private final Stamps stamps;
+    private final long term;
+    private final Timestamp began = Timestamp.currentTime();
+    private final List<FollowerFeed> feeds = new CopyOnWriteArrayList<>();
+    private final Queue<Confirmation> confirmations = new ConcurrentLinkedQueue<>();
+    private final AtomicLong confirmationsAsked = new AtomicLong();
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+    // Written under Ratis's lock on the division, which is also held while it works out the commit index.
+    private final Map<Integer, Long> confirmedByVoter = new HashMap<>();
+    private volatile Stamps.Round round;
+    private volatile long confirmedByMajority;
+
+    Leadership(RaftServer.Division division, LeaderState state, Stamps stamps) {
+        this.division = division;
+        this.state = state;
+        this.stamps = stamps;
+        term = division.getInfo().getCurrentTerm();
+        round = stamps.beginRound();
+    }
+
+    RaftServer.Division division() {
+        return division;
+    }
+
+    LeaderState state() {
+        return state;
+    }
+
+    long term() {
+        return term;
+    }
+
+    void add(FollowerFeed feed) {
+        feeds.add(feed);
+    }
+
+    Attempt attempt() {
+        return new Attempt(round, confirmationsAsked.get());
+    }
+
+    /** The follower accepted this term, and has flushed our log up to {@code matchIndex}. */
+    void followed(FollowerFeed feed, Attempt attempt, long stamp, long matchIndex) {
+        boolean advanced = false;
+        synchronized (division) {
+            if (!round.counts(feed.voter(), stamp)) {
+                beginRound();
+            } else if (attempt.round() == round) {
+                advanced = feed.getFollower().updateMatchIndex(matchIndex);
+            }
+            confirmedByVoter.put(feed.voter(), attempt.confirmationsAsked());
+            confirmedByMajority = confirmedByVoter.values().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .skip(followersNeeded() - 1)
+                    .findFirst()
+                    .orElse(0L);
+        }
+        if (advanced) {
+            state.onFollowerSuccessAppendEntries(feed.getFollower());
+        }
+        completeConfirmations();
+    }
+
+    /** Some voter has restarted. Any acknowledgement so far may have been forgotten, so ask for them all again. */
+    private void beginRound() {
+        round = stamps.beginRound();
+        for (FollowerFeed feed : feeds) {
+            // Ratis's only way to lower a match index.
+            feed.getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+            feed.notifyLogAppender();
+        }
+    }
+
+    CompletableFuture<Void> confirm() {
+        Confirmation confirmation = new Confirmation(
+                confirmationsAsked.incrementAndGet(),
+                division.getRaftLog().getLastCommittedIndex(),
+                new CompletableFuture<>());
+        confirmations.add(confirmation);
+        feeds.forEach(FollowerFeed::notifyLogAppender);
+        completeConfirmations();
+        return confirmation.done();
+    }
+
+    /** Call whenever an entry has been applied. */
+    void completeConfirmations() {
+        long applied = division.getStateMachine().getLastAppliedTermIndex().getIndex();
+        for (Confirmation waiting : confirmations) {
+            if (waiting.number() <= confirmedByMajority && waiting.commitIndex() <= applied) {
+                confirmations.remove(waiting);
+                waiting.done().complete(null);
+            } else if (hasEnded()) {
+                confirmations.remove(waiting);
+                waiting.done().completeExceptionally(new NotLeadingException());
+            }
+        }
+    }
+
+    /** Ratis checks this too, but only when it has had nothing else to do for a whole election timeout. */
+    boolean isCutOff() {
+        long heard = feeds.stream()
+                .filter(feed -> silentMillis(feed) < CUT_OFF_AFTER_MILLIS)
+                .count();
+        return heard < followersNeeded() && began.elapsedTimeMs() > CUT_OFF_AFTER_MILLIS;
+    }
+
+    /** The follower that is furthest along, among those that are answering and eligible. */
+    Optional<FollowerInfo> heir(IntPredicate eligible) {
+        return feeds.stream()
+                .filter(feed -> eligible.test(feed.voter()) && silentMillis(feed) < HANDOVER_FRESH_MILLIS)
+                .map(FollowerFeed::getFollower)
+                .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
+    }
+
+    void end() {
+        ended.complete(null);
+        completeConfirmations();
+    }
+
+    boolean hasEnded() {
+        return ended.isDone();
+    }
+
+    void onEnd(Runnable action) {
+        ended.thenRun(action);
+    }
+
+    private int followersNeeded() {
+        return feeds.size() / 2;
+    }
+
+    private static long silentMillis(FollowerFeed feed) {
+        return feed.getFollower().getLastRpcResponseTime().elapsedTimeMs();
+    }
+}

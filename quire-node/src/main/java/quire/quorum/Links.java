@@ -1,0 +1,109 @@
+package quire.quorum;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import quire.quorum.QuorumConfig.Voter;
+
+/** Calls the other voters. Each call has a connection to itself, so a vote never queues behind a snapshot. */
+final class Links implements AutoCloseable {
+    private static final int CONNECT_TIMEOUT_MILLIS = 500;
+    private static final int SMALL_CALL_MILLIS = 1500;
+    /** The slowest link that a large call allows for: 1 MB/s. */
+    private static final int BYTES_PER_MILLI = 1000;
+
+    private record Link(Voter voter, Deque<Connection> idle) {}
+
+    private final Map<Integer, Link> links;
+    // A socket's own timeout doesn't cover writing to a peer that has stopped reading.
+    private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("quorum-deadlines").factory());
+
+    Links(QuorumConfig config) {
+        links = config.others().stream()
+                .collect(Collectors.toMap(Voter::id, voter -> new Link(voter, new ConcurrentLinkedDeque<>())));
+        deadlines.setRemoveOnCancelPolicy(true);
+    }
+
+    /** Blocks for a bounded time. The request may arrive twice. */
+    Frame call(Frame request) throws IOException {
+        Link link = links.get(request.to());
+        if (link == null || deadlines.isShutdown()) {
+            throw new IOException("No link to controller " + request.to());
+        }
+        Connection reused = link.idle().pollFirst();
+        if (reused != null) {
+            try {
+                return exchange(link, reused, request);
+            } catch (IOException e) {
+                boolean timedOut = reused.isClosed();
+                reused.close();
+                closeIdle(link);
+                if (timedOut) {
+                    throw e;
+                }
+            }
+        }
+        Connection fresh = connect(link.voter());
+        try {
+            return exchange(link, fresh, request);
+        } catch (IOException e) {
+            fresh.close();
+            throw e;
+        }
+    }
+
+    private Frame exchange(Link link, Connection connection, Frame request) throws IOException {
+        ScheduledFuture<?> deadline;
+        try {
+            long millis = SMALL_CALL_MILLIS + request.body().length / BYTES_PER_MILLI;
+            deadline = deadlines.schedule(connection::close, millis, TimeUnit.MILLISECONDS);
+        } catch (RejectedExecutionException e) {
+            throw new IOException("The quorum is closed", e);
+        }
+        try {
+            connection.send(request);
+            Frame reply = connection.receive();
+            if (deadline.cancel(false)) {
+                link.idle().addFirst(connection);
+            }
+            if (deadlines.isShutdown()) {
+                closeIdle(link);
+            }
+            return reply;
+        } finally {
+            deadline.cancel(false);
+        }
+    }
+
+    private static Connection connect(Voter voter) throws IOException {
+        Socket socket = new Socket();
+        try {
+            socket.connect(new InetSocketAddress(voter.host(), voter.port()), CONNECT_TIMEOUT_MILLIS);
+            return new Connection(socket);
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
+    }
+
+    private static void closeIdle(Link link) {
+        for (Connection idle; (idle = link.idle().pollFirst()) != null; ) {
+            idle.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        deadlines.shutdown();
+        links.values().forEach(Links::closeIdle);
+    }
+}

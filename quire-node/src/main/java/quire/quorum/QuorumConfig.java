@@ -1,0 +1,34 @@
+package quire.quorum;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * @param directory belongs to the quorum alone
+ * @param voters all of them, this node included
+ * @param knownClusterId the cluster that the rest of this node's disk belongs to, if any
+ */
+public record QuorumConfig(
+        int nodeId, Path directory, String bindHost, List<Voter> voters, OptionalLong knownClusterId) {
+    /** @param port the quorum's port, not the clients' */
+    public record Voter(int id, String host, int port) {}
+
+    public QuorumConfig {
+        voters = List.copyOf(voters);
+        if (voters.size() < 3 || voters.size() % 2 == 0) {
+            throw new IllegalArgumentException("A quorum needs an odd number of controllers, at least 3");
+        }
+        if (voters.stream().noneMatch(voter -> voter.id() == nodeId)) {
+            throw new IllegalArgumentException("Node " + nodeId + " is not one of the controllers");
+        }
+    }
+
+    Voter self() {
+        return voters.stream().filter(voter -> voter.id() == nodeId).findFirst().orElseThrow();
+    }
+
+    List<Voter> others() {
+        return voters.stream().filter(voter -> voter.id() != nodeId).toList();
+    }
+}

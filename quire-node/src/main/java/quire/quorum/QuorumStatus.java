@@ -1,0 +1,22 @@
+package quire.quorum;
+
+import java.util.Map;
+
+/**
+ * @param mayVote whether this voter has caught up since it started
+ * @param waitingFor empty if it may vote, or else why not
+ * @param leaderId -1 if unknown
+ * @param logEndByVoter the index after each voter's last entry, as last heard
+ */
+public record QuorumStatus(
+        boolean mayVote,
+        String waitingFor,
+        int leaderId,
+        long term,
+        long commitIndex,
+        Map<Integer, Long> logEndByVoter) {
+
+    static QuorumStatus notRunning(String why) {
+        return new QuorumStatus(false, why, Report.NO_LEADER, 0, -1, Map.of());
+    }
+}

@@ -1,0 +1,235 @@
+package quire.quorum;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.ratis.util.Timestamp;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.Quorum;
+
+/**
+ * One voter of the controller quorum. Its thread runs one {@link Incarnation} after another: when the disk fails one, the
+ * next checks the files and passes the gate again, as if the process had restarted.
+ *
+ * <p>A failed append is always followed by {@code notLeading}, and no later append of that term commits without it.
+ */
+public final class RatisQuorum implements Quorum, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RatisQuorum.class);
+    private static final long TEND_MILLIS = 100;
+    private static final long RESTART_PAUSE_MILLIS = 1000;
+    /** A wait that is over sooner is an ordinary start, and not worth a line in the log. */
+    private static final long QUIET_WAIT_MILLIS = 3000;
+
+    private static final Duration CLOSE_WAIT = Duration.ofMillis(1800);
+
+    private final QuorumConfig config;
+    private final QuorumPort port;
+    private final Links links;
+    private final SerialListener listener;
+    private final Consumer<String> onFatal;
+    private final Doorbell doorbell = new Doorbell();
+    private final Thread supervisor;
+    private final AtomicBoolean stopping = new AtomicBoolean();
+    private volatile @Nullable Incarnation running;
+    private volatile String whyNotRunning = "reading the controller's log";
+    private volatile boolean diverged;
+
+    private RatisQuorum(QuorumConfig config, Listener listener, Consumer<String> onFatal) throws IOException {
+        this.config = config;
+        this.onFatal = onFatal;
+        this.port = new QuorumPort(config.bindHost(), config.self().port());
+        this.links = new Links(config);
+        this.listener = new SerialListener(listener, this::fatal);
+        this.supervisor = Thread.ofPlatform().daemon().name("quorum").unstarted(this::supervise);
+    }
+
+    /**
+     * Returns without waiting for the disk or the other voters.
+     *
+     * @param onFatal told at most once, in one line, why the node must exit
+     * @throws IOException if the quorum's port can't be had
+     */
+    public static RatisQuorum start(QuorumConfig config, Listener listener, Consumer<String> onFatal)
+            throws IOException {
+        RatisQuorum quorum = new RatisQuorum(config, listener, onFatal);
+        quorum.port.serve(quorum.new Requests());
+        quorum.supervisor.start();
+        return quorum;
+    }
+
+    @Override
+    public CompletableFuture<Void> append(byte[] command) {
+        Proposer proposer = listener.proposer();
+        return proposer == null ? CompletableFuture.failedFuture(new NotLeadingException()) : proposer.append(command);
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeadership() {
+        Proposer proposer = listener.proposer();
+        return proposer == null
+                ? CompletableFuture.failedFuture(new NotLeadingException())
+                : proposer.leadership().confirm();
+    }
+
+    @Override
+    public void handOver() {
+        Proposer proposer = listener.proposer();
+        Incarnation incarnation = running;
+        if (proposer != null && incarnation != null) {
+            proposer.handOver(incarnation::mayVote);
+        }
+    }
+
+    /** Never blocks. */
+    public QuorumStatus status() {
+        Incarnation incarnation = running;
+        return incarnation == null ? QuorumStatus.notRunning(whyNotRunning) : incarnation.status();
+    }
+
+    /**
+     * Lets the voters that are waiting now, this one and those that it can reach, go ahead with the best log among them.
+     * They must still be a majority. What only the absent voters hold is lost, even if they come back.
+     */
+    public void acceptLoss() {
+        Incarnation incarnation = running;
+        if (incarnation != null) {
+            incarnation.acceptLoss();
+        }
+    }
+
+    @Override
+    public void close() {
+        stop();
+        try {
+            if (!Thread.currentThread().equals(supervisor)) {
+                supervisor.join(CLOSE_WAIT);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns whether this call was the one that stopped it. */
+    private boolean stop() {
+        boolean first = !stopping.getAndSet(true);
+        port.close();
+        links.close();
+        doorbell.ring();
+        return first;
+    }
+
+    private void fatal(String why) {
+        whyNotRunning = why;
+        if (stop()) {
+            onFatal.accept(why);
+        }
+    }
+
+    private void supervise() {
+        while (!stopping.get()) {
+            try {
+                runIncarnation();
+            } catch (ForeignDiskException e) {
+                fatal(String.valueOf(e.getMessage()));
+            } catch (IOException | RuntimeException e) {
+                String why = "the controller's log failed, and is being opened again: " + e.getMessage();
+                if (!why.equals(whyNotRunning) && !stopping.get()) {
+                    LOG.warn("Controller {} can't vote: {}", config.nodeId(), why);
+                    LOG.debug("The cause", e);
+                }
+                whyNotRunning = why;
+                Timestamp failed = Timestamp.currentTime();
+                while (!stopping.get() && failed.elapsedTimeMs() < RESTART_PAUSE_MILLIS) {
+                    doorbell.await(TEND_MILLIS);
+                }
+            } catch (Error e) {
+                fatal("The controller quorum failed: " + e);
+            }
+        }
+    }
+
+    private void runIncarnation() throws IOException {
+        Identity identity = VoterDisk.prepare(config, diverged);
+        diverged = false;
+        Alarm alarm = new Alarm();
+        try (Incarnation incarnation = new Incarnation(config, identity, links, listener, alarm, doorbell::ring)) {
+            running = incarnation;
+            try {
+                tend(incarnation, alarm);
+            } finally {
+                running = null;
+            }
+        } finally {
+            listener.announceEnd();
+        }
+    }
+
+    private void tend(Incarnation incarnation, Alarm alarm) throws IOException {
+        Timestamp began = Timestamp.currentTime();
+        String loggedWait = "";
+        while (!stopping.get()) {
+            alarm.throwIfRaised();
+            incarnation.tend();
+            Proposer proposer = listener.proposer();
+            if (proposer != null) {
+                proposer.check();
+            }
+            String wait = incarnation.status().waitingFor();
+            if (!wait.isEmpty() && !wait.equals(loggedWait) && began.elapsedTimeMs() > QUIET_WAIT_MILLIS) {
+                LOG.info("Controller {} can't vote yet: {}", config.nodeId(), wait);
+                loggedWait = wait;
+            }
+            doorbell.await(TEND_MILLIS);
+        }
+    }
+
+    /** One for each incarnation, so that the dying noises of the last can't restart the next. */
+    private final class Alarm implements Trouble {
+        private final AtomicReference<@Nullable String> reason = new AtomicReference<>();
+
+        @Override
+        public void restart(String why) {
+            reason.compareAndSet(null, why);
+            doorbell.ring();
+        }
+
+        @Override
+        public void diverged() {
+            diverged = true;
+            restart("the other controllers went ahead without it");
+        }
+
+        void throwIfRaised() throws IOException {
+            String why = reason.get();
+            if (why != null) {
+                throw new IOException(why);
+            }
+        }
+    }
+
+    private final class Requests implements QuorumPort.Handler {
+        @Override
+        public Frame answer(Frame request) {
+            Incarnation incarnation = running;
+            try {
+                return incarnation == null ? request.refusal() : incarnation.answer(request);
+            } catch (RuntimeException e) {
+                LOG.debug("Ratis closed under a request", e);
+                return request.refusal();
+            }
+        }
+
+        @Override
+        public void hungUp(int voter) {
+            Incarnation incarnation = running;
+            if (incarnation != null && voter == incarnation.status().leaderId()) {
+                incarnation.hurry();
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package quire.quorum;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The other voters' latest answers to questions asked since this voter started. Immutable.
+ *
+ * @param answers by voter; one that has since gone silent has none
+ * @param tried the voters that have answered or failed to, at least once
+ */
+record Survey(int self, List<Integer> others, Map<Integer, Report> answers, Set<Integer> tried) {
+    static Survey begin(int self, List<Integer> others) {
+        return new Survey(self, others, Map.of(), Set.of());
+    }
+
+    /** @param answer null if the voter gave none */
+    Survey with(int voter, @Nullable Report answer) {
+        Map<Integer, Report> nextAnswers = new TreeMap<>(answers);
+        nextAnswers.compute(voter, (id, earlier) -> answer);
+        Set<Integer> nextTried = new HashSet<>(tried);
+        nextTried.add(voter);
+        return new Survey(self, others, nextAnswers, nextTried);
+    }
+
+    /** Leaves out the voters whose disks belong to some other cluster. */
+    Survey within(long clusterId) {
+        Map<Integer, Report> ours = new TreeMap<>(answers);
+        ours.values().removeIf(answer -> answer.clusterId() != clusterId && answer.clusterId() != Report.NO_CLUSTER);
+        return new Survey(self, others, ours, tried);
+    }
+
+    int majority() {
+        return (others.size() + 1) / 2 + 1;
+    }
+
+    boolean allTried() {
+        return tried.size() == others.size();
+    }
+
+    boolean allAnswered() {
+        return answers.size() == others.size();
+    }
+
+    List<Integer> silent() {
+        return others.stream().filter(voter -> !answers.containsKey(voter)).toList();
+    }
+
+    long countWith(DiskState disk) {
+        return answers.values().stream().filter(answer -> answer.disk() == disk).count();
+    }
+
+    /** Whether the operator has accepted loss for this start of this voter, here or on another. */
+    boolean excuses(Report own) {
+        return own.excusedBoots().contains(own.boot())
+                || answers.values().stream()
+                        .anyMatch(answer -> answer.excusedBoots().contains(own.boot()));
+    }
+}

@@ -1,0 +1,75 @@
+package quire.quorum;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps asking one other voter for its {@link Report}: often while something depends on it, otherwise now and then. */
+final class Surveyor implements AutoCloseable {
+    private static final long URGENT_MILLIS = 20;
+    private static final long PATIENT_MILLIS = 200;
+    private static final long SETTLED_MILLIS = 1000;
+    /** A wait that lasts is for a person or a machine to come back, and shouldn't cost CPU meanwhile. */
+    private static final int URGENT_ATTEMPTS = 50;
+
+    private final int voter;
+    private final Links links;
+    private final Gatekeeper keeper;
+    private final Doorbell doorbell = new Doorbell();
+    private volatile boolean gone;
+    private volatile boolean closed;
+    private volatile long hurriedAtNanos = System.nanoTime();
+
+    Surveyor(int voter, Links links, Gatekeeper keeper) {
+        this.voter = voter;
+        this.links = links;
+        this.keeper = keeper;
+    }
+
+    /** @param afterAnswer runs after each attempt, and returns whether this voter is open and has a leader */
+    void start(BooleanSupplier afterAnswer) {
+        Thread.ofPlatform().daemon().name("quorum-survey-" + voter).start(() -> {
+            while (!closed) {
+                keeper.heard(voter, ask());
+                boolean settled = afterAnswer.getAsBoolean();
+                long sinceHurried = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - hurriedAtNanos);
+                boolean urgent = sinceHurried < URGENT_ATTEMPTS * URGENT_MILLIS;
+                doorbell.await(urgent ? URGENT_MILLIS : settled ? SETTLED_MILLIS : PATIENT_MILLIS);
+            }
+        });
+    }
+
+    /** A voter has just come or gone. */
+    void hurry() {
+        hurriedAtNanos = System.nanoTime();
+        doorbell.ring();
+    }
+
+    /** Whether its host said that it isn't running, as opposed to saying nothing. */
+    boolean isGone() {
+        return gone;
+    }
+
+    private @Nullable Report ask() {
+        try {
+            Frame reply = links.call(keeper.request(Frame.Kind.SURVEY, voter, Frame.EMPTY));
+            gone = reply.kind() != Frame.Kind.ANSWER;
+            if (gone) {
+                return null;
+            }
+            keeper.stamps().saw(voter, reply.token());
+            return Report.decode(reply.body());
+        } catch (IOException | RuntimeException e) {
+            gone = e instanceof ConnectException;
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        doorbell.ring();
+    }
+}

@@ -1,0 +1,88 @@
+package quire.quorum;
+
+import java.util.Comparator;
+
+/**
+ * What a voter may do, given that its disk may have forgotten votes that it cast and entries that it acknowledged.
+ * Immutable.
+ *
+ * <p>Whatever it helped to decide is also known to all but one of a majority. So it asks a majority of the voters
+ * <em>besides itself</em>, which must include one of those, and then behaves as if it had promised all that they know:
+ * their highest term and best log are its floors. If its disk is the bad one, theirs are good. If its disk is good, it
+ * needed no floors. {@link Stamps} covers decisions that were still being counted when it asked.
+ */
+record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
+    /** Sent by ordinal. */
+    enum Stage {
+        /** Has no floors yet: takes no part at all. */
+        WAITING,
+        /** Follows a leader, and votes only for a log that reaches the floor. */
+        CATCHING_UP,
+        /** Its own log has reached the floor: an ordinary Raft voter. */
+        OPEN
+    }
+
+    static final VoteGate CLOSED = new VoteGate(Stage.WAITING, 0, LogEnd.NONE);
+
+    /** Puts a history that the operator forced above any term that the absent voters can plausibly hold. */
+    private static final long TERMS_SKIPPED_ON_LOSS = 1000;
+
+    /** @param flushed the end of this voter's log on disk */
+    VoteGate review(Report own, LogEnd flushed, Survey everyone) {
+        if (stage == Stage.OPEN || own.clusterId() == Report.NO_CLUSTER) {
+            return this;
+        }
+        Survey survey = everyone.within(own.clusterId());
+        boolean enough = isEnough(own, survey);
+        boolean excused = survey.excuses(own) && survey.answers().size() + 1 >= survey.majority();
+        LogEnd best = survey.answers().values().stream()
+                .map(Report::logEnd)
+                .max(Comparator.naturalOrder())
+                .orElse(LogEnd.NONE);
+        if (stage == Stage.CATCHING_UP) {
+            // Any sufficient survey gives a valid floor. Lowering it frees us from an entry whose only holder has gone.
+            return withFloors(termFloor, (enough || excused) && logFloor.reaches(best) ? best : logFloor, flushed);
+        }
+        if (!enough && !excused) {
+            return this;
+        }
+        long highestTerm =
+                survey.answers().values().stream().mapToLong(Report::term).reduce(own.term(), Math::max);
+        return withFloors(enough ? highestTerm : highestTerm + TERMS_SKIPPED_ON_LOSS, best, flushed);
+    }
+
+    boolean mayFollow(long leaderTerm) {
+        return stage != Stage.WAITING && leaderTerm >= termFloor;
+    }
+
+    /** Applies to a candidate's vote for itself too. */
+    boolean mayVoteFor(long term, LogEnd candidateLog) {
+        return stage != Stage.WAITING && term > termFloor && (stage == Stage.OPEN || candidateLog.reaches(logFloor));
+    }
+
+    private static VoteGate withFloors(long termFloor, LogEnd logFloor, LogEnd flushed) {
+        return new VoteGate(flushed.reaches(logFloor) ? Stage.OPEN : Stage.CATCHING_UP, termFloor, logFloor);
+    }
+
+    private static boolean isEnough(Report own, Survey survey) {
+        int majority = survey.majority();
+        long open = survey.answers().values().stream()
+                .filter(answer -> answer.stage() == Stage.OPEN)
+                .count();
+        if (open >= majority) {
+            return true;
+        }
+        // From here on we rely on there being one bad disk at most, so first hear everyone who can be heard.
+        if (!survey.allTried()) {
+            return false;
+        }
+        long keptByOthers = survey.countWith(DiskState.KEPT);
+        long kept = keptByOthers + (own.disk() == DiskState.KEPT ? 1 : 0);
+        if (survey.answers().size() >= majority && kept >= majority) {
+            return true;
+        }
+        // With everyone here, waiting can't turn up a better log. But a cluster that has lost every copy must say so.
+        boolean anyLost = own.disk() == DiskState.LOST || survey.countWith(DiskState.LOST) > 0;
+        return survey.allAnswered() && (kept > 0 || !anyLost);
+    }
+}

@@ -1,0 +1,202 @@
+package quire.quorum;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks a voter's files before Ratis opens them, and cuts them back to what can be trusted. What remains is in effect an
+ * old disk, which the gate already deals with.
+ *
+ * <pre>
+ * voter                   the {@link Identity}
+ * GROUP/current/          Ratis's log segments, and raft-meta with its term and vote
+ * GROUP/sm/               the latest snapshot
+ * damaged/                what the last repair took out, for a person to look at
+ * </pre>
+ */
+final class VoterDisk {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterDisk.class);
+
+    private final Path directory;
+    private final Path group;
+    private final Path current;
+    private final Path damaged;
+    private final Snapshots snapshots;
+    private Identity identity;
+    private boolean foundDamage;
+
+    private VoterDisk(Path directory, Identity identity) {
+        this.directory = directory;
+        this.identity = identity;
+        group = groupDirectory(directory);
+        current = group.resolve("current");
+        damaged = directory.resolve("damaged");
+        snapshots = snapshots(directory);
+    }
+
+    static Snapshots snapshots(Path directory) {
+        return new Snapshots(groupDirectory(directory).resolve("sm"));
+    }
+
+    /** @param diverged whether the log is known to hold a history that the cluster has given up */
+    static Identity prepare(QuorumConfig config, boolean diverged) throws IOException {
+        Path directory = config.directory();
+        Files.createDirectories(directory);
+        Optional<Identity> stored = Identity.load(directory);
+        Identity identity = stored.orElse(new Identity(config.nodeId(), Report.NO_CLUSTER, 0, DiskState.NEW));
+        if (identity.nodeId() != config.nodeId()) {
+            throw new ForeignDiskException(directory, "node " + identity.nodeId(), "node " + config.nodeId());
+        }
+        long known = config.knownClusterId().orElse(identity.clusterId());
+        if (identity.clusterId() == Report.NO_CLUSTER && known != Report.NO_CLUSTER) {
+            identity = identity.inCluster(known).with(DiskState.LOST);
+        } else if (identity.clusterId() != known) {
+            throw ForeignDiskException.ofCluster(directory, identity.clusterId(), known);
+        }
+        VoterDisk disk = new VoterDisk(directory, identity);
+        if (diverged) {
+            disk.discardAll("they hold a history whose loss the operator accepted");
+        } else if (stored.isEmpty() && (Identity.exists(directory) || Files.exists(disk.group))) {
+            disk.discardAll("the file that says whose they are is unreadable");
+        }
+        disk.repair();
+        return stored.equals(Optional.of(disk.identity)) ? disk.identity : disk.identity.save(directory);
+    }
+
+    /** Ratis acknowledges a snapshot that it has received, and drops the log before it, without flushing it. */
+    static void flushAll(Path directory) throws IOException {
+        try (Stream<Path> files = Files.walk(directory)) {
+            for (Path file : files.toList()) {
+                ChecksummedFile.flush(file);
+            }
+        }
+    }
+
+    private void discardAll(String why) throws IOException {
+        // The log goes first: until then, saving an identity would vouch for it.
+        beginRepair(why);
+        if (Files.exists(group)) {
+            Files.move(group, damaged.resolve("all"));
+        }
+        identity = identity.with(DiskState.LOST).save(directory);
+    }
+
+    private void repair() throws IOException {
+        LogEnd snapshot = snapshots.latest();
+        while (!snapshot.isEmpty() && snapshots.read(snapshot).isEmpty()) {
+            setAside(snapshots.file(snapshot), "a snapshot fails its checksum");
+            snapshot = snapshots.latest();
+        }
+        LogEnd end = repairLog(snapshot).max(snapshot);
+        repairTerm(end.term());
+        if (end.isEmpty() && identity.disk() == DiskState.KEPT) {
+            noteDamage("the log is gone");
+        }
+        // This copy of the membership has no checksum, and the settings and the log both repeat it.
+        Files.deleteIfExists(current.resolve("raft-meta.conf"));
+        FileUtils.deleteFully(group.resolve("tmp"));
+        if (Files.exists(current)) {
+            flushAll(current); // Ratis takes all that it can read as flushed, even what a killed process left in cache.
+        }
+    }
+
+    private LogEnd repairLog(LogEnd snapshot) throws IOException {
+        List<SegmentFile> segments = new ArrayList<>(SegmentFile.list(current));
+        while (!segments.isEmpty() && segments.getFirst().lastIndex() <= snapshot.index()) {
+            Files.delete(segments.removeFirst().path());
+        }
+        LogEnd end = LogEnd.NONE;
+        boolean ended = false;
+        for (SegmentFile segment : segments) {
+            boolean follows = end.isEmpty()
+                    ? segment.firstIndex() <= snapshot.index() + 1
+                    : segment.firstIndex() == end.index() + 1;
+            if (ended || !follows) {
+                setAside(segment.path(), "entries before " + segment.firstIndex() + " are missing");
+                ended = true;
+                continue;
+            }
+            SegmentFile.Scan scan = segment.scan();
+            if (scan.condition() == SegmentFile.Condition.DAMAGED) {
+                noteDamage(segment.path().getFileName() + " is unreadable from byte " + scan.goodBytes());
+                Files.copy(segment.path(), asidePath(segment.path()), StandardCopyOption.REPLACE_EXISTING);
+            }
+            ended = scan.condition() != SegmentFile.Condition.WHOLE || segment.lastIndex() == SegmentFile.OPEN;
+            if (scan.end().index() <= snapshot.index()) {
+                Files.delete(segment.path());
+                ended = scan.condition() != SegmentFile.Condition.WHOLE;
+                continue;
+            }
+            if (scan.condition() != SegmentFile.Condition.WHOLE) {
+                segment.cutTo(scan);
+            }
+            end = scan.end();
+        }
+        return end;
+    }
+
+    /** The file has no checksum. A term that is merely too low, or a wrong vote, is covered by the gate's term floor. */
+    private void repairTerm(long logTerm) throws IOException {
+        Path meta = current.resolve("raft-meta");
+        if (Files.exists(meta) ? storedTerm(meta) < logTerm : logTerm > 0) {
+            noteDamage("raft-meta is unreadable");
+            Files.createDirectories(current);
+            Files.writeString(meta, "term=" + logTerm + "\nvotedFor=\n");
+        }
+    }
+
+    private static long storedTerm(Path meta) throws IOException {
+        try {
+            Properties properties = new Properties();
+            properties.load(new StringReader(Files.readString(meta, ISO_8859_1)));
+            return properties.containsKey("votedFor") ? Long.parseLong(properties.getProperty("term", "")) : -1;
+        } catch (IllegalArgumentException _) {
+            return -1;
+        }
+    }
+
+    private void setAside(Path file, String why) throws IOException {
+        noteDamage(why);
+        Files.move(file, asidePath(file), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private Path asidePath(Path file) {
+        return damaged.resolve(String.valueOf(file.getFileName()));
+    }
+
+    /** Comes before the repair, so that a crash halfway can't leave a shortened disk that claims to be whole. */
+    private void noteDamage(String what) throws IOException {
+        if (!foundDamage) {
+            beginRepair(what);
+            identity = identity.with(DiskState.LOST).save(directory);
+        }
+    }
+
+    private void beginRepair(String why) throws IOException {
+        foundDamage = true;
+        LOG.warn(
+                "The controller's files need repair: {}. What can't be used goes to {}, and will be fetched again from"
+                        + " the other controllers.",
+                why,
+                damaged);
+        FileUtils.deleteFully(damaged);
+        Files.createDirectories(damaged);
+    }
+
+    private static Path groupDirectory(Path directory) {
+        return directory.resolve(RatisSettings.GROUP.getUuid().toString());
+    }
+}

@@ -1,0 +1,11 @@
+/**
+ * The controller's consensus log: Apache Ratis, behind a gate that keeps a voter with an old, empty or damaged disk from
+ * undoing what was committed. {@code journal/controller-vote-gate.md} argues why that is safe.
+ *
+ * <p>The rules are pure: {@link quire.quorum.VoteGate}, {@link quire.quorum.Stamps}, {@link quire.quorum.Founding} and
+ * {@link quire.quorum.Succession}. The rest carries Ratis's messages past them and looks after its files.
+ *
+ * <p>Owns the quorum's port and directory, and its own threads. Knows nothing of what the commands mean. No other
+ * package sees a Ratis type.
+ */
+package quire.quorum;

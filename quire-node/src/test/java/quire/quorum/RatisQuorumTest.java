@@ -1,0 +1,169 @@
+package quire.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quire.quorum.Voters.staysTrue;
+import static quire.quorum.Voters.succeeds;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import quire.quorum.Switchboard.Fate;
+
+/** Founding, leading and losing the lead, with disks that stay healthy. */
+@Execution(ExecutionMode.CONCURRENT)
+class RatisQuorumTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aClusterIsFoundedOnlyOnceAllHaveMetAndKeepsItsIdThroughAnOutage() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.start(1, 2);
+            voters.await("a reason", () -> voters.status(1).waitingFor().startsWith("waiting for controller 3:"));
+            staysTrue("no leader", () -> voters.currentLeader().isEmpty());
+
+            voters.start(3);
+            voters.commit("first");
+            long clusterId = voters.ledger(voters.leader()).clusterId;
+            voters.awaitAgreement();
+            voters.stop(1, 2, 3);
+            voters.start(3, 2, 1);
+
+            voters.awaitAgreement();
+            assertThat(voters.ledger(voters.leader()).clusterId).isNotZero().isEqualTo(clusterId);
+        }
+    }
+
+    @Test
+    void foundingResumesAfterTheFounderSavedTheIdAndNobodyElseHeardOfIt() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            VoterDisk.prepare(voters.config(1, OptionalLong.empty()), false)
+                    .inCluster(77)
+                    .save(voters.disk(1));
+
+            assertThat(voters.ledger(voters.found()).clusterId).isEqualTo(77);
+        }
+    }
+
+    @Test
+    void commandsCommitInTheOrderGivenAndOnlyAtTheLeader() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            int leader = voters.found();
+            List<String> names = IntStream.range(0, 500).mapToObj(i -> "c" + i).toList();
+
+            List<CompletableFuture<Void>> appends = names.stream()
+                    .map(name -> voters.quorum(leader).append(Ledger.command(name, 0)))
+                    .toList();
+
+            assertThat(appends).allMatch(Voters::succeeds);
+            assertThat(voters.ledger(leader).names()).containsSequence(names);
+            assertThat(succeeds(voters.quorum(leader).confirmLeadership())).isTrue();
+            RatisQuorum follower = voters.quorum(voters.allBut(leader)[0]);
+            assertThat(succeeds(follower.append(Ledger.command("stray", 0)))).isFalse();
+            assertThat(succeeds(follower.confirmLeadership())).isFalse();
+        }
+    }
+
+    @Test
+    void leadershipIsHandedOverAndThenSurvivesTheHeirsDeath() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            int first = voters.found();
+
+            voters.quorum(first).handOver();
+            voters.await("an heir", () -> voters.leader() != first && voters.ledger(first).leadingTerm == 0);
+            voters.commit("handed over");
+            voters.stop(voters.leader());
+            voters.commit("succeeded");
+
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aLeaderThatCanSendButNotHearConfirmsNothingAndStepsDown() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            Switchboard network = voters.throughSwitchboard();
+            int deaf = voters.found();
+            assertThat(succeeds(voters.quorum(deaf).confirmLeadership())).isTrue();
+
+            network.route(frame -> frame.to() == deaf ? Fate.LOSE : Fate.DELIVER);
+
+            assertThat(succeeds(voters.quorum(deaf).confirmLeadership())).isFalse();
+            voters.await("it to step down", () -> voters.ledger(deaf).leadingTerm == 0);
+            voters.commit("without it");
+            network.heal();
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
+    void whatAnIsolatedLeaderWroteAloneFailsAndIsDropped() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            Switchboard network = voters.throughSwitchboard();
+            int isolated = voters.found();
+
+            network.isolate(isolated);
+            assertThat(succeeds(voters.quorum(isolated).append(Ledger.command("stranded", 0))))
+                    .isFalse();
+            voters.commit("without it");
+            network.heal();
+
+            voters.awaitAgreement();
+            assertThat(voters.ledger(isolated).names()).doesNotContain("stranded");
+        }
+    }
+
+    @Test
+    void aCutBetweenTheLeaderAndOneFollowerDeposesNobody() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            Switchboard network = voters.throughSwitchboard();
+            int leader = voters.found();
+            int bystander = voters.allBut(leader)[0];
+            long term = voters.ledger(leader).leadingTerm;
+
+            network.route(frame -> frame.from() == bystander || frame.to() == bystander ? Fate.DELIVER : Fate.LOSE);
+
+            staysTrue("the same leader", () -> voters.ledger(leader).leadingTerm == term);
+            voters.commit("during the cut");
+            network.heal();
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
+    void fiveVotersServeWhileTwoRestartAndWhileOneRestartsWithAnotherDown() throws IOException {
+        try (Voters voters = new Voters(root, 5)) {
+            int leader = voters.found();
+            int follower = voters.allBut(leader)[0];
+
+            voters.stop(leader, follower);
+            voters.commit("two down");
+            voters.start(leader);
+            voters.awaitAgreement();
+            voters.stop(voters.allBut(leader, follower)[0]);
+            voters.commit("needs the restarted one");
+            voters.start(follower);
+
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aPortInUseIsReportedInOneLine() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.start(1);
+
+            assertThatThrownBy(() -> voters.start(1))
+                    .isInstanceOf(IOException.class)
+                    .hasMessageMatching("Cannot listen on 127.0.0.1:\\d+ for the controller quorum: .*");
+        }
+    }
+}

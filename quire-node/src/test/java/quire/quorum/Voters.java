@@ -1,0 +1,265 @@
+package quire.quorum;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Real voters, numbered from 1, with real files and sockets, in this process. */
+final class Voters implements AutoCloseable {
+    private static final long PATIENCE_SECONDS = 30;
+    /** Below the range from which the kernel takes ports for outgoing connections, so that a stopped voter keeps its own. */
+    private static final int FIRST_PORT = 21_000;
+
+    private static final int PORTS = 1000;
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(PORTS));
+
+    private record Running(RatisQuorum quorum, Ledger ledger) {}
+
+    final Map<Integer, String> fatalities = new ConcurrentHashMap<>();
+    private final Path root;
+    private final int[] ports;
+    private final Map<Integer, Running> running = new ConcurrentHashMap<>();
+    private final List<String> acknowledged = new ArrayList<>();
+    private @Nullable Switchboard switchboard;
+    private int snapshotPadding;
+
+    Voters(Path root, int count) {
+        this.root = root;
+        ports = IntStream.range(0, count).map(unused -> freePort()).toArray();
+    }
+
+    /** Call before starting any voter. */
+    Switchboard throughSwitchboard() throws IOException {
+        switchboard = new Switchboard(id -> ports[id - 1]);
+        return switchboard;
+    }
+
+    void padSnapshots(int bytes) {
+        snapshotPadding = bytes;
+    }
+
+    int[] all() {
+        return IntStream.rangeClosed(1, ports.length).toArray();
+    }
+
+    int[] allBut(int... excluded) {
+        return Arrays.stream(all())
+                .filter(id -> Arrays.stream(excluded).noneMatch(other -> other == id))
+                .toArray();
+    }
+
+    QuorumConfig config(int id, OptionalLong knownClusterId) {
+        List<QuorumConfig.Voter> voters = Arrays.stream(all())
+                .mapToObj(other -> new QuorumConfig.Voter(
+                        other, "127.0.0.1", other == id || switchboard == null ? ports[other - 1] : switchboard.port()))
+                .toList();
+        return new QuorumConfig(id, disk(id), "127.0.0.1", voters, knownClusterId);
+    }
+
+    void start(int... ids) throws IOException {
+        for (int id : ids) {
+            startKnowing(id, OptionalLong.empty());
+        }
+    }
+
+    void startKnowing(int id, OptionalLong clusterId) throws IOException {
+        Ledger ledger = new Ledger(snapshotPadding);
+        RatisQuorum quorum = RatisQuorum.start(config(id, clusterId), ledger, why -> fatalities.put(id, why));
+        running.put(id, new Running(quorum, ledger));
+    }
+
+    /** Starts them all, and returns the leader once all hold a first command. */
+    int found() throws IOException {
+        start(all());
+        commit("founded");
+        awaitAgreement();
+        return leader();
+    }
+
+    void stop(int... ids) {
+        Arrays.stream(ids)
+                .mapToObj(id -> requireNonNull(running.remove(id)).quorum())
+                .map(quorum -> CompletableFuture.runAsync(quorum::close, task -> new Thread(task).start()))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    boolean isRunning(int id) {
+        return running.containsKey(id);
+    }
+
+    RatisQuorum quorum(int id) {
+        return requireNonNull(running.get(id)).quorum();
+    }
+
+    Ledger ledger(int id) {
+        return requireNonNull(running.get(id)).ledger();
+    }
+
+    QuorumStatus status(int id) {
+        return quorum(id).status();
+    }
+
+    /** The one that claims the latest term. */
+    OptionalInt currentLeader() {
+        long latest = 0;
+        OptionalInt leader = OptionalInt.empty();
+        for (var voter : running.entrySet()) {
+            long term = voter.getValue().ledger().leadingTerm;
+            if (term > latest) {
+                latest = term;
+                leader = OptionalInt.of(voter.getKey());
+            }
+        }
+        return leader;
+    }
+
+    int leader() {
+        int[] leader = {0};
+        await("a leader", () -> (leader[0] = currentLeader().orElse(0)) != 0);
+        return leader[0];
+    }
+
+    void commit(String name) {
+        commit(name, 0);
+    }
+
+    /** Retries through changes of leader, so the command may be applied more than once. */
+    void commit(String name, int padding) {
+        await(name + " to commit", () -> succeeds(quorum(leader()).append(Ledger.command(name, padding))));
+        acknowledged.add(name);
+    }
+
+    static boolean succeeds(CompletableFuture<Void> call) {
+        return call.handle((nothing, failure) -> failure == null)
+                .orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    /** Waits until every running voter may vote and has the same state, which must hold all that was acknowledged. */
+    void awaitAgreement() {
+        await("agreement", () -> {
+            List<String> names = ledger(leader()).names();
+            return running.values().stream()
+                    .allMatch(voter -> voter.quorum().status().mayVote()
+                            && voter.ledger().names().equals(names));
+        });
+        assertThat(ledger(leader()).names()).containsSubsequence(acknowledged);
+        // Until a new voter has noted that it is whole, a restart would find it still new.
+        await("all to be whole", () -> running.keySet().stream().allMatch(this::isKept));
+    }
+
+    void forgetAcknowledged(String name) {
+        acknowledged.remove(name);
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(PATIENCE_SECONDS);
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadline) {
+                StringBuilder state = new StringBuilder("Gave up waiting for " + what);
+                running.forEach((id, voter) ->
+                        state.append("\n" + id + ": " + voter.quorum().status()));
+                throw new AssertionError(state);
+            }
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    /** Watches for longer than the longest election timeout, twice over. */
+    static void staysTrue(String what, BooleanSupplier condition) {
+        long end = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(2500);
+        while (System.nanoTime() < end) {
+            assertThat(condition.getAsBoolean()).as(what).isTrue();
+            LockSupport.parkNanos(5_000_000);
+        }
+    }
+
+    Path disk(int id) {
+        return root.resolve("voter-" + id);
+    }
+
+    List<Path> files(int id, String prefix) throws IOException {
+        try (Stream<Path> files = Files.walk(disk(id))) {
+            return files.filter(Files::isRegularFile)
+                    .filter(file -> !file.startsWith(disk(id).resolve("damaged")))
+                    .filter(file -> String.valueOf(file.getFileName()).startsWith(prefix))
+                    .sorted()
+                    .toList();
+        }
+    }
+
+    /** Works on a running voter too, as a careless backup would. */
+    Path copyDisk(int id) throws IOException {
+        Path copy = Files.createTempDirectory(root, "copy");
+        try {
+            for (Path file : files(id, "")) {
+                Path target = copy.resolve(disk(id).relativize(file));
+                Files.createDirectories(target.getParent());
+                Files.copy(file, target);
+            }
+            return copy;
+        } catch (NoSuchFileException | UncheckedIOException _) {
+            return copyDisk(id); // The voter renamed a file meanwhile.
+        }
+    }
+
+    void replaceDisk(int id, Path copy) throws IOException {
+        wipe(id);
+        Files.move(copy, disk(id));
+    }
+
+    void wipe(int id) throws IOException {
+        FileUtils.deleteFully(disk(id));
+    }
+
+    private boolean isKept(int id) {
+        try {
+            return Identity.load(disk(id)).orElseThrow().disk() == DiskState.KEPT;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static int freePort() {
+        while (true) {
+            try (ServerSocket probe = new ServerSocket(FIRST_PORT + NEXT_PORT.incrementAndGet() % PORTS)) {
+                return probe.getLocalPort();
+            } catch (IOException _) {
+                // Taken: try the next.
+            }
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+        if (switchboard != null) {
+            switchboard.close();
+        }
+    }
+}
