@@ -24,12 +24,12 @@ import quire.bench.wire.BenchException;
 @Command(
         name = "bench",
         description = "Load a cluster of Quire or Apache Kafka, measure it and verify every message.",
-        footer = "Exits 0 if every message was verified, 1 if not, and 2 if it couldn't run.",
+        footer = "Exits 0 if every message was verified, 1 if not, 2 for a wrong option, and 3 if it couldn't run.",
         showDefaultValues = true,
         sortOptions = false,
         abbreviateSynopsis = true)
 public final class BenchCommand implements Callable<Integer> {
-    private static final int UNUSABLE = 2;
+    private static final int UNUSABLE = 3;
 
     @Spec
     CommandSpec spec;
@@ -57,6 +57,11 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
+        try {
+            options.validate();
+        } catch (BenchException wrong) {
+            throw new CommandLine.ParameterException(spec.commandLine(), wrong.getMessage());
+        }
         PrintWriter err = spec.commandLine().getErr();
         return publish(
                 json,

@@ -24,6 +24,7 @@ import quire.node.SettingsReference;
         description = "A Kafka-protocol broker for very many partitions.",
         versionProvider = Quire.Version.class,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             TopicCommand.class,
             ProduceCommand.class,
