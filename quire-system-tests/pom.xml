@@ -21,19 +21,4 @@
       <version>6.1.3</version>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <!-- These tests run the packaged distribution, so they belong to `verify` and not to `test`. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>default-test</id>
-            <phase>integration-test</phase>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

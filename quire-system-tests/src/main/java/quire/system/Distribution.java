@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The packaged {@code quire} command, as users run it. */
+/** The packaged {@code quire} command, as users run it. It is built on first use if it is missing or stale. */
 public final class Distribution {
-    private static final String LAUNCHER = "dist/quire/bin/quire";
+    private static boolean built;
 
     private Distribution() {}
 
@@ -28,11 +28,17 @@ public final class Distribution {
 
     /** The command line for {@code quire ARGUMENTS}. */
     public static List<String> command(List<String> arguments) {
-        Path launcher = checkout().resolve(LAUNCHER);
-        if (!Files.isExecutable(launcher)) {
-            throw new IllegalStateException(launcher + " is missing: run bin/build");
-        }
+        Path launcher = launcher();
         return Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList();
+    }
+
+    private static synchronized Path launcher() {
+        if (!built) {
+            Processes.run(checkout().resolve("bin/build").toString(), "--if-stale")
+                    .checked();
+            built = true;
+        }
+        return checkout().resolve("dist/quire/bin/quire");
     }
 
     /** Runs {@code quire ARGUMENTS} to its end. */
