@@ -1,0 +1,203 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quire.partition.JournalState;
+
+/**
+ * Takes checkpoints, one at a time, in four steps:
+ *
+ * <ol>
+ *   <li>The background thread notes which files are in use, and which are {@link Trash}.
+ *   <li>The engine thread notes the replicas' states. They are no older than the trims that made the trash.
+ *   <li>The log is flushed up to that moment.
+ *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the trash.
+ * </ol>
+ */
+final class Checkpointer {
+    /** With little traffic, how long the log goes without one. */
+    private static final long INTERVAL_MILLIS = 5_000;
+    /** Replaying a record costs about as much as replaying this many bytes. */
+    private static final int RECORD_WEIGHT_BYTES = 512;
+
+    private record Shelf(List<DataFile> files, List<Run> runs, List<String> trash, boolean whole) {}
+
+    private record Draft(Shelf shelf, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work) {}
+
+    private final StoreParts parts;
+    private final LogWriter log;
+    private final Collection<StoredReplica> replicas;
+    private final CheckpointFiles files;
+    private final long diskId;
+    /** By replica key: the state objects that the last checkpoint saw, and the positions that they had. */
+    private Map<Integer, Seen> seen = new HashMap<>();
+
+    private record Seen(JournalState state, long position) {}
+
+    private long nextSequence;
+    private boolean running;
+    private @Nullable Draft awaitingFlush;
+    private long doneWork;
+    private long cleanAtMillis;
+
+    /** @param replicas a live view */
+    Checkpointer(StoreParts parts, LogWriter log, Collection<StoredReplica> replicas, long diskId, long nextSequence) {
+        this.parts = parts;
+        this.log = log;
+        this.replicas = replicas;
+        this.files = new CheckpointFiles(parts.disk(), parts.config());
+        this.diskId = diskId;
+        this.nextSequence = nextSequence;
+    }
+
+    /** Does all the steps on the calling thread, for a store that is still being opened. */
+    void checkpointNow() throws IOException {
+        Draft draft = draft(shelf());
+        write(draft);
+        finish(draft);
+    }
+
+    /** What a restart would have to replay now, in bytes or their equal in records. */
+    long replayWork() {
+        return work() - doneWork;
+    }
+
+    private long work() {
+        return log.endAddress() + log.records() * RECORD_WEIGHT_BYTES;
+    }
+
+    void tick(long nowMillis) {
+        boolean changed = replayWork() > 0 || parts.trash().bytes() > 0 || hasNewCommits();
+        if (running || !changed || nowMillis < cleanAtMillis) {
+            cleanAtMillis = nowMillis;
+        } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
+                || parts.trash().bytes() >= parts.config().segmentBytes()) {
+            start();
+        }
+    }
+
+    private boolean hasNewCommits() {
+        for (StoredReplica replica : replicas) {
+            Seen last = seen.get(replica.tail().holdings().key());
+            if (last == null || last.position != replica.committedEnd()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void noteFlush() {
+        Draft draft = awaitingFlush;
+        if (draft != null && draft.checkpoint.logAddress() <= log.flushedAddress()) {
+            awaitingFlush = null;
+            inBackground(() -> {
+                write(draft);
+                parts.health().onEngine(() -> {
+                    finish(draft);
+                    noteFlush();
+                });
+            });
+        } else if (!running && replayWork() >= parts.config().checkpointBytes()) {
+            start();
+        }
+    }
+
+    private void start() {
+        running = true;
+        inBackground(() -> {
+            Shelf shelf = shelf();
+            parts.health().onEngine(() -> {
+                awaitingFlush = draft(shelf);
+                log.flush();
+                noteFlush();
+            });
+        });
+    }
+
+    private void inBackground(Health.DiskTask task) {
+        parts.health().run(parts.threads().background(), task);
+    }
+
+    private Shelf shelf() {
+        return new Shelf(
+                List.copyOf(parts.files().all()),
+                parts.index().runs(),
+                parts.trash().take(),
+                files.wantsWhole());
+    }
+
+    private Draft draft(Shelf shelf) {
+        TreeMap<Long, DataFile> dataFiles = new TreeMap<>();
+        shelf.files.forEach(file -> dataFiles.put(file.address(), file));
+        parts.files().segments().forEach(file -> dataFiles.put(file.address(), file));
+        List<Checkpoint.ReplicaImage> images = new ArrayList<>();
+        List<Memtable.Taken> memtables = new ArrayList<>();
+        Map<Integer, Seen> nowSeen = new HashMap<>();
+        for (StoredReplica replica : replicas) {
+            Holdings holdings = replica.tail().holdings();
+            holdings.keepTruncations(range -> {
+                var last = dataFiles.lowerEntry(range.toAddress());
+                return last != null && last.getValue().end() > range.fromAddress();
+            });
+            images.add(image(replica.tail(), shelf.whole));
+            memtables.add(holdings.memtable().take());
+            nowSeen.put(holdings.key(), new Seen(holdings.state(), replica.committedEnd()));
+        }
+        seen = nowSeen;
+        var checkpoint = new Checkpoint(
+                log.identity(),
+                nextSequence++,
+                diskId,
+                log.endAddress(),
+                dataFiles.values().stream().map(Checkpoint.FileImage::of).toList(),
+                new ArrayList<>(shelf.runs),
+                images);
+        return new Draft(shelf, checkpoint, memtables, work());
+    }
+
+    private Checkpoint.ReplicaImage image(JournalTail tail, boolean wholeCheckpoint) {
+        Holdings holdings = tail.holdings();
+        JournalState state = holdings.state();
+        Seen last = seen.get(holdings.key());
+        boolean whole = wholeCheckpoint || last == null || last.state != state;
+        List<byte[]> changes = last != null && last.position == state.position() && last.state == state
+                ? List.of()
+                : List.of(state.takeChanges());
+        return new Checkpoint.ReplicaImage(
+                holdings.key(),
+                holdings.journal(),
+                whole,
+                whole ? List.of(state.encode()) : changes,
+                tail.uncommittedExtents(),
+                holdings.installedTransfers(),
+                holdings.truncations());
+    }
+
+    private void write(Draft draft) throws IOException {
+        List<Cursor> entries = new ArrayList<>();
+        for (Memtable.Taken taken : draft.memtables) {
+            if (!taken.isEmpty()) {
+                entries.add(taken.entries());
+            }
+        }
+        if (!entries.isEmpty()) {
+            draft.checkpoint.runs().add(parts.index().add(new MergedCursor(entries)));
+        }
+        parts.health().indexBytes.add(files.write(draft.checkpoint, draft.shelf.whole));
+        for (String name : draft.shelf.trash) {
+            parts.disk().delete(name);
+        }
+    }
+
+    private void finish(Draft draft) {
+        draft.memtables.forEach(Memtable.Taken::indexed);
+        doneWork = draft.work;
+        running = false;
+    }
+}

@@ -1,0 +1,80 @@
+package quire.storage;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file of {@link LogRecord}s: a segment of the log, or a file sorted by partition that splitting wrote.
+ *
+ * <p>Every byte of every data file has its own <i>address</i>, which is never reused. The log's count up from zero and
+ * the sorted files' from {@link #FIRST_SORTED_ADDRESS}.
+ */
+final class DataFile {
+    static final long FIRST_SORTED_ADDRESS = 1L << 62;
+    private static final Pattern NAME = Pattern.compile("([0-7][0-9a-f]{15})-([0-9a-f]{8})\\.(log|sorted)");
+
+    private final long address;
+    private final int salt;
+    private final String name;
+    private volatile long length;
+
+    /** @param salt random, so that no client can put something in a batch that would pass for a record */
+    DataFile(long address, int salt, long length) {
+        this.address = address;
+        this.salt = salt;
+        this.length = length;
+        this.name = HexFormat.of().toHexDigits(address) + "-" + HexFormat.of().toHexDigits(salt)
+                + (isSorted() ? ".sorted" : ".log");
+    }
+
+    /** Null if it isn't the name of a data file. */
+    static @Nullable DataFile named(String name, long length) {
+        Matcher parts = NAME.matcher(name);
+        return parts.matches()
+                ? new DataFile(
+                        HexFormat.fromHexDigitsToLong(parts.group(1)), HexFormat.fromHexDigits(parts.group(2)), length)
+                : null;
+    }
+
+    String name() {
+        return name;
+    }
+
+    long address() {
+        return address;
+    }
+
+    int salt() {
+        return salt;
+    }
+
+    /** How many bytes are records. The file on disk may be longer, or not yet as long. */
+    long length() {
+        return length;
+    }
+
+    long end() {
+        return address + length;
+    }
+
+    void endAt(long endAddress) {
+        length = endAddress - address;
+    }
+
+    boolean isSorted() {
+        return address >= FIRST_SORTED_ADDRESS;
+    }
+
+    /** Folded into a record's checksum, so that the record is valid at this address and nowhere else. */
+    int seal(long recordAddress) {
+        return (int) HashCommon.murmurHash3(recordAddress + ((long) salt << 32) + 1);
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,39 @@
+package quire.storage;
+
+import java.io.IOException;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+
+/** Whose files these are, and in which format. Every data file and checkpoint begins with it. */
+record Identity(int formatVersion, int nodeId, long clusterId) {
+    private static final int FORMAT_VERSION = 1;
+
+    static Identity of(int nodeId, long clusterId) {
+        return new Identity(FORMAT_VERSION, nodeId, clusterId);
+    }
+
+    byte[] encode() {
+        return new ByteWriter()
+                .int32(formatVersion)
+                .int32(nodeId)
+                .int64(clusterId)
+                .toArray();
+    }
+
+    /** @throws IOException if what follows is in a format that this build doesn't know */
+    static Identity read(ByteReader in) throws IOException {
+        int version = in.int32();
+        if (version != FORMAT_VERSION) {
+            throw new IOException("The data is in storage format %d, but this version of Quire reads only format %d."
+                    .formatted(version, FORMAT_VERSION));
+        }
+        return new Identity(version, in.int32(), in.int64());
+    }
+
+    void requireNode(int expected, Disk disk) throws IOException {
+        if (nodeId != expected) {
+            throw new IOException("%s belongs to node %d, not node %d. Use that id, or another data directory."
+                    .formatted(disk, nodeId, expected));
+        }
+    }
+}

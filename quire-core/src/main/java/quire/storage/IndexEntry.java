@@ -1,0 +1,91 @@
+package quire.storage;
+
+import java.util.Comparator;
+import quire.model.Batches;
+import quire.model.OffsetRange;
+
+/**
+ * Where one batch lies, and what may be asked about it without reading it.
+ *
+ * @param replica the key of the replica that it belongs to. A journal's next replica on this node gets another.
+ * @param bytesAfter all the bytes that the partition ever held, up to and including this batch
+ * @param address of its {@link LogRecord}
+ * @param origin {@link #FROM_JOURNAL}, {@link #MENDED}, or the number of the transfer that copied it here
+ */
+record IndexEntry(
+        int replica,
+        long partitionId,
+        long endOffset,
+        int recordCount,
+        int sizeBytes,
+        long maxTimestamp,
+        long timeMillis,
+        long bytesAfter,
+        long address,
+        int origin) {
+    static final int FROM_JOURNAL = 0;
+    static final int MENDED = 1;
+    static final int FIRST_TRANSFER = 2;
+
+    static final Comparator<IndexEntry> ORDER = (a, b) -> {
+        if (a.replica != b.replica) {
+            return Integer.compare(a.replica, b.replica);
+        }
+        return a.partitionId != b.partitionId
+                ? Long.compare(a.partitionId, b.partitionId)
+                : Long.compare(a.endOffset, b.endOffset);
+    };
+
+    static IndexEntry of(
+            int replica, long partitionId, byte[] batch, long timeMillis, long bytesBefore, long address, int origin) {
+        return new IndexEntry(
+                replica,
+                partitionId,
+                Batches.baseOffset(batch) + Batches.recordCount(batch),
+                Batches.recordCount(batch),
+                batch.length,
+                Batches.maxTimestamp(batch),
+                timeMillis,
+                bytesBefore + batch.length,
+                address,
+                origin);
+    }
+
+    long baseOffset() {
+        return endOffset - recordCount;
+    }
+
+    long bytesBefore() {
+        return bytesAfter - sizeBytes;
+    }
+
+    int recordBytes() {
+        return LogRecord.BATCH_HEADER_BYTES + sizeBytes;
+    }
+
+    boolean isFromTransfer() {
+        return origin >= FIRST_TRANSFER;
+    }
+
+    OffsetRange range() {
+        return new OffsetRange(partitionId, baseOffset(), endOffset);
+    }
+
+    IndexEntry pointingTo(long newAddress, int newSizeBytes, long newMaxTimestamp) {
+        return new IndexEntry(
+                replica,
+                partitionId,
+                endOffset,
+                recordCount,
+                newSizeBytes,
+                newMaxTimestamp,
+                timeMillis,
+                bytesAfter,
+                newAddress,
+                origin);
+    }
+
+    BatchInfo info() {
+        return new BatchInfo(baseOffset(), recordCount, sizeBytes, maxTimestamp, timeMillis, bytesBefore());
+    }
+}

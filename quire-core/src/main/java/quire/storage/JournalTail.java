@@ -1,0 +1,197 @@
+package quire.storage;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quire.model.Entry;
+import quire.model.Payload;
+import quire.partition.JournalState;
+import quire.partition.Partition;
+
+/**
+ * One replica's latest entries in journal order, and the rules by which they become its {@link Holdings}. Appending and
+ * replaying both go through here, so they can't disagree. Of committed entries it keeps only where they lie.
+ */
+final class JournalTail {
+    private static final int MIN_CAPACITY = 16;
+
+    /** @param batch null for a control entry */
+    private record Uncommitted(Entry entry, @Nullable IndexEntry batch) {}
+
+    /** Where a record lies. */
+    record Extent(long address, int length) {}
+
+    private final Holdings holdings;
+    private final Long2LongOpenHashMap uncommittedBytes = new Long2LongOpenHashMap();
+    // Rings, indexed by position.
+    private long[] addresses = new long[MIN_CAPACITY];
+    private int[] lengths = new int[MIN_CAPACITY];
+    private int[] epochs = new int[MIN_CAPACITY];
+    private @Nullable Uncommitted[] uncommitted = new Uncommitted[MIN_CAPACITY];
+    private long start;
+    private int epochBeforeStart;
+    private long end;
+
+    JournalTail(Holdings holdings) {
+        this.holdings = holdings;
+        restartAt(holdings.state());
+    }
+
+    private void restartAt(JournalState state) {
+        start = state.position();
+        end = start;
+        epochBeforeStart = state.epoch();
+    }
+
+    Holdings holdings() {
+        return holdings;
+    }
+
+    long start() {
+        return start;
+    }
+
+    long committedEnd() {
+        return holdings.state().position();
+    }
+
+    long end() {
+        return end;
+    }
+
+    int epochBefore(long position) {
+        return position == start ? epochBeforeStart : epochs[checkedSlot(position - 1)];
+    }
+
+    long address(long position) {
+        return addresses[checkedSlot(position)];
+    }
+
+    Extent extent(long position) {
+        return new Extent(address(position), lengths[slot(position)]);
+    }
+
+    /** Null once it is committed. */
+    @Nullable
+    Entry uncommittedEntry(long position) {
+        Uncommitted held = uncommitted[checkedSlot(position)];
+        return held == null ? null : held.entry;
+    }
+
+    List<Extent> uncommittedExtents() {
+        List<Extent> extents = new ArrayList<>();
+        for (long position = committedEnd(); position < end; position++) {
+            extents.add(extent(position));
+        }
+        return extents;
+    }
+
+    /** The index entry of the batch that would be appended next, at this address. */
+    IndexEntry locate(Payload.Batch batch, long timeMillis, long address) {
+        Partition partition = holdings.state().partition(batch.partitionId());
+        long bytesBefore = (partition == null ? 0 : partition.bytesEver()) + uncommittedBytes.get(batch.partitionId());
+        return IndexEntry.of(
+                holdings.key(),
+                batch.partitionId(),
+                batch.bytes(),
+                timeMillis,
+                bytesBefore,
+                address,
+                IndexEntry.FROM_JOURNAL);
+    }
+
+    void add(Entry entry, @Nullable IndexEntry batch, long address, int length) {
+        if (end - start == addresses.length) {
+            resize(2 * addresses.length);
+        }
+        int slot = slot(end++);
+        addresses[slot] = address;
+        lengths[slot] = length;
+        epochs[slot] = entry.epoch();
+        uncommitted[slot] = new Uncommitted(entry, batch);
+        if (batch != null) {
+            uncommittedBytes.addTo(batch.partitionId(), batch.sizeBytes());
+        }
+    }
+
+    /** Applies the oldest uncommitted entry. Its batch is indexed first, since readers may ask for it at once. */
+    Entry commitNext() {
+        Uncommitted next = remove(committedEnd());
+        if (next.batch != null) {
+            holdings.memtable().addCommitted(next.batch);
+        }
+        holdings.state().apply(next.entry);
+        return next.entry;
+    }
+
+    /** @param address of the record that says so */
+    void truncate(long newEnd, long address) {
+        if (newEnd < end) {
+            holdings.addTruncation(new Holdings.Truncation(address(newEnd), address));
+        }
+        for (; end > newEnd; end--) {
+            remove(end - 1);
+        }
+    }
+
+    /** @param address of the record that says so */
+    void install(JournalState state, int transfer, long address) {
+        truncate(committedEnd(), address);
+        holdings.install(state, transfer);
+        restartAt(state);
+    }
+
+    private Uncommitted remove(long position) {
+        Uncommitted removed = uncommitted[checkedSlot(position)];
+        if (removed == null) {
+            throw new IllegalStateException("entry " + position + " is already committed");
+        }
+        uncommitted[slot(position)] = null;
+        IndexEntry batch = removed.batch;
+        if (batch != null && uncommittedBytes.addTo(batch.partitionId(), -batch.sizeBytes()) == batch.sizeBytes()) {
+            uncommittedBytes.remove(batch.partitionId());
+        }
+        return removed;
+    }
+
+    /** Forgets the committed entries that lie before an address. */
+    void shed(long beforeAddress) {
+        while (start < end && addresses[slot(start)] < beforeAddress && start < committedEnd()) {
+            epochBeforeStart = epochs[slot(start++)];
+        }
+        if (addresses.length > MIN_CAPACITY && end - start < addresses.length / 8) {
+            resize(addresses.length / 2);
+        }
+    }
+
+    private void resize(int capacity) {
+        long[] newAddresses = new long[capacity];
+        int[] newLengths = new int[capacity];
+        int[] newEpochs = new int[capacity];
+        @Nullable Uncommitted[] newUncommitted = new Uncommitted[capacity];
+        for (long position = start; position < end; position++) {
+            int to = (int) position & (capacity - 1);
+            newAddresses[to] = addresses[slot(position)];
+            newLengths[to] = lengths[slot(position)];
+            newEpochs[to] = epochs[slot(position)];
+            newUncommitted[to] = uncommitted[slot(position)];
+        }
+        addresses = newAddresses;
+        lengths = newLengths;
+        epochs = newEpochs;
+        uncommitted = newUncommitted;
+    }
+
+    private int checkedSlot(long position) {
+        if (position < start || position >= end) {
+            throw new IllegalArgumentException("journal %d holds entries %d to %d in order, so not entry %d"
+                    .formatted(holdings.journal(), start, end, position));
+        }
+        return slot(position);
+    }
+
+    private int slot(long position) {
+        return (int) position & (addresses.length - 1);
+    }
+}

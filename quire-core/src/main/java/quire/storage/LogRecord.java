@@ -1,0 +1,174 @@
+package quire.storage;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
+import quire.model.ByteReader;
+import quire.model.CommittedBatch;
+import quire.model.Entry;
+import quire.model.Payload;
+
+/**
+ * A view of one record of a data file. Big-endian; the file's first record holds the format version.
+ *
+ * <pre>
+ * byte size field
+ *    0    4 checksum     CRC32C from byte 4 to the record's end, xor {@link DataFile#seal}
+ *    4    4 length       includes this header
+ *    8    1 kind
+ *    9    4 replica      its key, or 0
+ *   13    4 unflushed    how many bytes before this record were not known to be flushed when it was appended
+ *   17      body         see {@link Kind}; for BATCH and COPY:
+ *
+ *   17    8 partition
+ *   25    8 time         journal time
+ *   33    8 bytesBefore  all the bytes that the partition ever held before this batch
+ *   41    8 position     BATCH only
+ *   49    4 epoch        for a COPY, its {@link IndexEntry#origin}
+ *   53    4 uncommitted  BATCH only: position minus the journal's committed end at the time
+ *   57      the client's batch
+ * </pre>
+ *
+ * @param bytes exactly the record, from index 0
+ */
+record LogRecord(long address, ByteBuffer bytes) {
+    static final int HEADER_BYTES = 17;
+    static final int BATCH_HEADER_BYTES = 57;
+    private static final Kind[] KINDS = Kind.values();
+
+    /** The order is part of the format. */
+    enum Kind {
+        /** Starts every file, and follows joining a cluster. An {@link Identity}. */
+        IDENTITY,
+        /** A journal entry that holds a client's batch. */
+        BATCH,
+        /** A committed batch from another replica. */
+        COPY,
+        /** Any other journal entry: committed end (8), then the {@link Entry}. */
+        CONTROL,
+        /** Committed end (8), new end (8). */
+        TRUNCATE,
+        /** Committed end (8), the origin of the copies that it adopts (4), then the state. */
+        INSTALL,
+        /** A new replica of a journal (4). */
+        CREATE,
+        DROP,
+        /** No body. Follows the last flush before a lull, as proof that the flush finished. */
+        MARK
+    }
+
+    /** The length that the header at this index claims, or 0 if it can't be a header. */
+    static int claimedLength(ByteBuffer buffer, int index) {
+        int length = buffer.getInt(index + 4);
+        int kind = buffer.get(index + 8);
+        return length >= HEADER_BYTES && kind >= 0 && kind < KINDS.length ? length : 0;
+    }
+
+    /** Null unless the bytes are exactly the record that was written at this address. */
+    static @Nullable LogRecord verified(DataFile file, long address, ByteBuffer bytes) {
+        if (bytes.limit() < HEADER_BYTES || claimedLength(bytes, 0) != bytes.limit()) {
+            return null;
+        }
+        CRC32C crc = new CRC32C();
+        crc.update(bytes.slice(4, bytes.limit() - 4));
+        return bytes.getInt(0) == ((int) crc.getValue() ^ file.seal(address)) ? new LogRecord(address, bytes) : null;
+    }
+
+    /** Starts a header in an emptied heap buffer. {@link #finishHeader} completes it. */
+    static ByteBuffer startHeader(ByteBuffer header, Kind kind, int replica) {
+        return header.clear()
+                .putLong(0)
+                .put((byte) kind.ordinal())
+                .putInt(replica)
+                .putInt(0);
+    }
+
+    static void putBatchFields(ByteBuffer header, IndexEntry batch, long position, int epoch, int uncommitted) {
+        header.putLong(batch.partitionId()).putLong(batch.timeMillis()).putLong(batch.bytesBefore());
+        header.putLong(position).putInt(epoch).putInt(uncommitted);
+    }
+
+    static void finishHeader(ByteBuffer header, byte[] rest, int seal, long unflushedBytes) {
+        header.putInt(4, header.position() + rest.length).putInt(13, (int) Math.min(unflushedBytes, Integer.MAX_VALUE));
+        CRC32C crc = new CRC32C();
+        crc.update(header.array(), 4, header.position() - 4);
+        crc.update(rest);
+        header.putInt(0, (int) crc.getValue() ^ seal);
+    }
+
+    int length() {
+        return bytes.limit();
+    }
+
+    long end() {
+        return address + length();
+    }
+
+    Kind kind() {
+        return KINDS[bytes.get(8)];
+    }
+
+    int replica() {
+        return bytes.getInt(9);
+    }
+
+    /** The log was flushed up to here before this record was written. */
+    long provenFlushedAddress() {
+        int unflushed = bytes.getInt(13);
+        return unflushed == Integer.MAX_VALUE ? 0 : address - unflushed;
+    }
+
+    ByteReader body() {
+        return new ByteReader(bytes.slice(HEADER_BYTES, length() - HEADER_BYTES));
+    }
+
+    boolean holdsBatch() {
+        return kind() == Kind.BATCH || kind() == Kind.COPY;
+    }
+
+    /** For BATCH, CONTROL, TRUNCATE and INSTALL. */
+    long committedEnd() {
+        return kind() == Kind.BATCH ? bytes.getLong(41) - bytes.getInt(53) : bytes.getLong(HEADER_BYTES);
+    }
+
+    /** For BATCH and CONTROL. */
+    Entry entry() {
+        if (kind() == Kind.BATCH) {
+            var batch = new Payload.Batch(bytes.getLong(17), batchBytes(length() - BATCH_HEADER_BYTES));
+            return new Entry(bytes.getLong(41), bytes.getInt(49), bytes.getLong(25), batch);
+        }
+        ByteReader in = body();
+        in.int64();
+        return Entry.read(in);
+    }
+
+    /** For BATCH and COPY. */
+    CommittedBatch batch() {
+        return new CommittedBatch(
+                bytes.getLong(17), bytes.getLong(25), bytes.getLong(33), batchBytes(length() - BATCH_HEADER_BYTES));
+    }
+
+    /** For BATCH and COPY. */
+    IndexEntry indexEntry() {
+        byte[] header = batchBytes(Batches.HEADER_BYTES);
+        int sizeBytes = length() - BATCH_HEADER_BYTES;
+        return new IndexEntry(
+                replica(),
+                bytes.getLong(17),
+                Batches.baseOffset(header) + Batches.recordCount(header),
+                Batches.recordCount(header),
+                sizeBytes,
+                Batches.maxTimestamp(header),
+                bytes.getLong(25),
+                bytes.getLong(33) + sizeBytes,
+                address,
+                kind() == Kind.COPY ? bytes.getInt(49) : IndexEntry.FROM_JOURNAL);
+    }
+
+    private byte[] batchBytes(int count) {
+        byte[] batch = new byte[count];
+        bytes.get(BATCH_HEADER_BYTES, batch);
+        return batch;
+    }
+}

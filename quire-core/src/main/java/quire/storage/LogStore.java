@@ -1,0 +1,233 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.ByteWriter;
+import quire.storage.LogRecord.Kind;
+
+/** A store in which all replicas share one log, and so one flush. docs/storage.md describes the whole. */
+public final class LogStore implements Store {
+    private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+    /** How many checkpoints' worth of log may pile up, which bounds both a restart and the memtables. */
+    private static final int MAX_CHECKPOINTS_BEHIND = 6;
+    /** The memtables hold at most one indexed entry for this many bytes of cache, however small batches are. */
+    private static final int CACHE_BYTES_PER_ENTRY = 512;
+
+    private final StoreParts parts;
+    private final RandomGenerator random;
+    private final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
+    private final LogWriter log;
+    private final Checkpointer checkpointer;
+    private final long diskId;
+    private final AtomicBoolean merging = new AtomicBoolean();
+    private volatile long recoveryMillis;
+
+    /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
+    public static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
+            throws IOException {
+        long startNanos = System.nanoTime();
+        try {
+            Recovery recovery = new Recovery(disk, config.nodeId());
+            recovery.identity().requireNode(config.nodeId(), disk);
+            for (String loss : recovery.losses()) {
+                LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
+            }
+            recovery.secure();
+            LogStore store = new LogStore(disk, config, threads, random, recovery);
+            store.checkpointer.checkpointNow();
+            recovery.tidy(store.parts.index().runs());
+            store.recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
+            LOG.info(
+                    "Recovered {} journal replicas in {} ms, replaying {} KiB of log",
+                    store.replicas.size(),
+                    store.recoveryMillis,
+                    recovery.replayedBytes() >> 10);
+            return store;
+        } catch (IOException | RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    private LogStore(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random, Recovery recovery) {
+        this.random = random;
+        Health health = new Health(threads.engine());
+        Liveness liveness = new Liveness(recovery.files());
+        Trash trash = new Trash();
+        Checkpoint last = recovery.checkpoint();
+        parts = new StoreParts(
+                config,
+                disk,
+                threads,
+                health,
+                recovery.files(),
+                new LogCache(config.cacheBytes(), recovery.freshAddress()),
+                new RunIndex(config, disk, health, liveness, trash, last.runs()),
+                liveness,
+                trash);
+        diskId = last.diskId() != 0 && recovery.losses().isEmpty() ? last.diskId() : random.nextLong(1, Long.MAX_VALUE);
+        log = new LogWriter(parts, recovery.identity(), random, this::noteFlush);
+        checkpointer = new Checkpointer(parts, log, replicas.values(), diskId, recovery.nextSequence());
+        recovery.tails().forEach(this::adopt);
+    }
+
+    private StoredReplica adopt(JournalTail tail) {
+        StoredReplica replica = new StoredReplica(tail, log, parts, random);
+        parts.liveness().add(tail.holdings());
+        replicas.put(tail.holdings().journal(), replica);
+        return replica;
+    }
+
+    @Override
+    public long diskId() {
+        return diskId;
+    }
+
+    @Override
+    public long clusterId() {
+        return log.identity().clusterId();
+    }
+
+    @Override
+    public void joinCluster(long clusterId) {
+        if (clusterId != clusterId()) {
+            log.identifyAs(Identity.of(parts.config().nodeId(), clusterId));
+        }
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        parts.health().listen(listener);
+    }
+
+    @Override
+    public Set<Integer> journals() {
+        return Collections.unmodifiableSet(new TreeMap<>(replicas).keySet());
+    }
+
+    @Override
+    public Replica replica(int journal) {
+        StoredReplica replica = replicas.get(journal);
+        if (replica != null) {
+            return replica;
+        }
+        int key = random.nextInt(1, Integer.MAX_VALUE);
+        while (parts.liveness().replica(key) != null) {
+            key = random.nextInt(1, Integer.MAX_VALUE);
+        }
+        log.append(Kind.CREATE, key, new ByteWriter().int32(journal).toArray());
+        return adopt(new JournalTail(Holdings.empty(key, journal)));
+    }
+
+    @Override
+    public void drop(int journal) {
+        StoredReplica replica = replicas.remove(journal);
+        if (replica != null) {
+            log.append(Kind.DROP, replica.tail().holdings().key(), LogWriter.NO_BODY);
+            parts.liveness().drop(replica.tail().holdings());
+        }
+    }
+
+    @Override
+    public void flush() {
+        log.flush();
+    }
+
+    private void noteFlush() {
+        // All are brought up to date before any is announced, because the listener may append or drop.
+        List<Holdings> risen = new ArrayList<>();
+        for (StoredReplica replica : replicas.values()) {
+            if (replica.noteFlush()) {
+                risen.add(replica.tail().holdings());
+            }
+        }
+        checkpointer.noteFlush();
+        for (Holdings replica : risen) {
+            if (!replica.isDropped()) {
+                parts.health().flushed(replica.journal());
+            }
+        }
+    }
+
+    @Override
+    public void tick(long nowMillis) {
+        if (parts.health().isStopped()) {
+            return;
+        }
+        shedMemory();
+        log.tick();
+        checkpointer.tick(nowMillis);
+        if (!merging.getAndSet(true)) {
+            merge();
+        }
+    }
+
+    private void merge() {
+        parts.health().run(parts.threads().background(), () -> {
+            if (parts.index().step()) {
+                merge();
+            } else {
+                merging.set(false);
+            }
+        });
+    }
+
+    private void shedMemory() {
+        long entries = 0;
+        for (StoredReplica replica : replicas.values()) {
+            entries += replica.tail().holdings().memtable().size();
+        }
+        long allowed = Math.max(1024, parts.config().cacheBytes() / CACHE_BYTES_PER_ENTRY);
+        long oldest = parts.cache().oldestAddress();
+        for (StoredReplica replica : replicas.values()) {
+            Memtable memtable = replica.tail().holdings().memtable();
+            memtable.shed(oldest, (int) (memtable.size() * allowed / Math.max(entries, allowed)));
+            replica.tail().shed(oldest);
+        }
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return log.endAddress() - log.flushedAddress() > parts.config().cacheBytes() / 4
+                || checkpointer.replayWork()
+                        > (long) MAX_CHECKPOINTS_BEHIND
+                                * Math.max(parts.config().checkpointBytes(), 64 << 10);
+    }
+
+    @Override
+    public Space space() {
+        return Space.ENOUGH;
+    }
+
+    @Override
+    public StoreStats stats() {
+        Health health = parts.health();
+        return new StoreStats(
+                health.flushes.sum(),
+                health.flushNanos.sum(),
+                health.logBytes.sum(),
+                health.splitBytes.sum(),
+                health.indexBytes.sum(),
+                health.readBytes.sum(),
+                health.damagedRanges.sum(),
+                parts.files().bytes(),
+                0,
+                parts.files().all().size() + parts.index().runs().size(),
+                recoveryMillis);
+    }
+
+    @Override
+    public void close() {
+        parts.health().stop();
+        parts.disk().close();
+    }
+}

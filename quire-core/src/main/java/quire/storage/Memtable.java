@@ -1,0 +1,132 @@
+package quire.storage;
+
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's index entries in memory: those that the on-disk index doesn't have yet, and those whose batches are
+ * still in the {@link LogCache}. The engine thread changes it, and any may read.
+ */
+final class Memtable {
+    private final int replica;
+    private final Map<Long, RecentBatches> recent = new ConcurrentHashMap<>();
+    /** For each recent batch, oldest first, its partition. */
+    private final ObjectArrayFIFOQueue<RecentBatches> commitOrder = new ObjectArrayFIFOQueue<>();
+
+    private final List<RecentBatches> changed = new ArrayList<>();
+    /** Apart from the rest, because they come in any order. */
+    private final ConcurrentSkipListMap<IndexEntry, IndexEntry> copies = new ConcurrentSkipListMap<>(IndexEntry.ORDER);
+
+    private long added;
+    private long addedAndIndexed;
+
+    /** What a checkpoint moves to the on-disk index. */
+    record Taken(Memtable source, long added, List<RecentBatches> partitions, List<IndexEntry> copies) {
+        boolean isEmpty() {
+            return partitions.isEmpty() && copies.isEmpty();
+        }
+
+        /** Sorts, so it is for the background thread. */
+        Cursor entries() throws IOException {
+            Iterator<RecentBatches> sorted = partitions.stream()
+                    .sorted(Comparator.comparingLong(RecentBatches::partitionId))
+                    .iterator();
+            Cursor committed = new Cursor() {
+                private @Nullable RecentBatches partition;
+                private int index;
+
+                @Override
+                public @Nullable IndexEntry next() {
+                    if (partition == null || index == partition.size()) {
+                        partition = sorted.hasNext() ? sorted.next() : null;
+                        index = 0;
+                    }
+                    return partition == null ? null : partition.get(index++);
+                }
+            };
+            return copies.isEmpty() ? committed : new MergedCursor(List.of(Cursor.over(copies.iterator()), committed));
+        }
+
+        /** The on-disk index has them now. */
+        void indexed() {
+            source.addedAndIndexed = added;
+            copies.forEach(copy -> source.copies.remove(copy, copy));
+        }
+    }
+
+    Memtable(int replica) {
+        this.replica = replica;
+    }
+
+    void addCommitted(IndexEntry entry) {
+        RecentBatches partition = recent.get(entry.partitionId());
+        if (partition == null) {
+            partition = new RecentBatches(replica, entry.partitionId());
+            recent.put(entry.partitionId(), partition);
+        }
+        if (partition.add(entry)) {
+            changed.add(partition);
+        }
+        commitOrder.enqueue(partition);
+        added++;
+    }
+
+    void addCopy(IndexEntry entry) {
+        copies.put(entry, entry);
+    }
+
+    Taken take() {
+        List<RecentBatches> taken = changed.stream().map(RecentBatches::take).toList();
+        changed.clear();
+        return new Taken(this, added, taken, List.copyOf(copies.values()));
+    }
+
+    int size() {
+        return commitOrder.size();
+    }
+
+    /** Forgets entries that the on-disk index has, if their batches lie before the address or there are too many. */
+    void shed(long beforeAddress, int keepAtMost) {
+        while (added - size() < addedAndIndexed
+                && (size() > keepAtMost || commitOrder.first().oldestAddress() < beforeAddress)) {
+            RecentBatches partition = commitOrder.dequeue();
+            if (partition.removeOldest()) {
+                recent.remove(partition.partitionId());
+            }
+        }
+    }
+
+    @Nullable
+    RecentBatches recent(long partitionId) {
+        return recent.get(partitionId);
+    }
+
+    Cursor seekCopies(Probe probe) {
+        var before = new IndexEntry(replica, probe.partitionId(), probe.offset(), 0, 0, 0, 0, 0, 0, 0);
+        var last = new IndexEntry(replica, probe.partitionId(), Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0);
+        return Cursor.over(copies.subMap(before, false, last, true).values().iterator())
+                .filter(probe::selects);
+    }
+
+    Cursor seekCommitted(Probe probe) {
+        RecentBatches partition = recent.get(probe.partitionId());
+        return new Cursor() {
+            private Probe rest = probe;
+
+            @Override
+            public @Nullable IndexEntry next() {
+                IndexEntry entry = partition == null ? null : partition.first(rest);
+                rest = entry == null ? rest : rest.after(entry);
+                return entry;
+            }
+        };
+    }
+}

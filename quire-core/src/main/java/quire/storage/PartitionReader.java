@@ -1,0 +1,227 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.model.CommittedBatch;
+import quire.model.OffsetRange;
+import quire.partition.Partition;
+
+/**
+ * Answers reads of one replica, on any thread and without locks.
+ *
+ * <p>The replica's state says which offsets must exist, so a hole in the index is noticed like a bad checksum is. But a
+ * read may also just have raced with a trim, a checkpoint or a split, so it is repeated until nothing moved under it.
+ */
+final class PartitionReader {
+    private final Holdings replica;
+    private final StoreParts parts;
+    private final RecordReader records;
+
+    /** Offsets that should be here and aren't. */
+    private static final class Missing extends IOException {
+        private final transient OffsetRange range;
+
+        Missing(int journal, OffsetRange range) {
+            super("Offsets %d to %d of partition %d in journal %d can't be read here until another replica mends them."
+                    .formatted(range.from(), range.to() - 1, range.partitionId(), journal));
+            this.range = range;
+        }
+    }
+
+    private interface Lookup<T> {
+        /** @param retained the partition's offsets when the attempt began */
+        @Nullable
+        T attempt(OffsetRange retained) throws IOException;
+    }
+
+    PartitionReader(Holdings replica, StoreParts parts) {
+        this.replica = replica;
+        this.parts = parts;
+        this.records = new RecordReader(parts);
+    }
+
+    @Nullable
+    ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        Partition partition = replica.state().partition(partitionId);
+        RecentBatches recent = replica.memtable().recent(partitionId);
+        if (partition == null || recent == null || offset < partition.startOffset()) {
+            return null;
+        }
+        long[] located = recent.locate(offset, partition.nextOffset(), maxBytes);
+        if (located.length == 0 || located[0] < parts.cache().oldestAddress()) {
+            return null;
+        }
+        int totalBytes = 0;
+        for (int i = 0; i < located.length; i += 2) {
+            totalBytes += (int) located[i + 1];
+        }
+        ByteBuffer out = allocator.apply(totalBytes);
+        int copied = 0;
+        while (copied < located.length
+                && parts.cache().copy(located[copied] + LogRecord.BATCH_HEADER_BYTES, (int) located[copied + 1], out)) {
+            copied += 2;
+        }
+        return copied == 0 ? null : out.flip();
+    }
+
+    List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException {
+        List<CommittedBatch> batches = new ArrayList<>();
+        try {
+            untilStable(range.partitionId(), retained -> {
+                batches.clear();
+                long to = Math.min(range.to(), retained.to());
+                if (range.from() >= retained.from() && range.from() < to) {
+                    readInto(batches, new OffsetRange(range.partitionId(), range.from(), to), maxBytes, retained);
+                }
+                return batches;
+            });
+        } catch (Missing missing) {
+            if (batches.isEmpty()) {
+                throw missing;
+            }
+        }
+        return batches;
+    }
+
+    private void readInto(List<CommittedBatch> batches, OffsetRange range, int maxBytes, OffsetRange retained)
+            throws IOException {
+        Walk walk = new Walk(retained, range.from());
+        List<IndexEntry> entries = new ArrayList<>();
+        Missing hole = null;
+        try {
+            for (long bytes = 0; walk.offset < range.to(); ) {
+                IndexEntry entry = walk.next();
+                bytes += entry.sizeBytes();
+                if (bytes > maxBytes && !entries.isEmpty()) {
+                    break;
+                }
+                entries.add(entry);
+            }
+        } catch (Missing missing) {
+            hole = missing;
+        }
+        List<@Nullable LogRecord> found = records.read(entries);
+        for (int i = 0; i < found.size(); i++) {
+            LogRecord record = found.get(i);
+            if (record == null) {
+                int last = i;
+                while (last + 1 < found.size() && found.get(last + 1) == null) {
+                    last++;
+                }
+                throw missing(
+                        retained, entries.get(i).baseOffset(), entries.get(last).endOffset());
+            }
+            batches.add(record.batch());
+        }
+        if (hole != null) {
+            throw hole;
+        }
+    }
+
+    @Nullable
+    BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException {
+        return untilStable(partitionId, retained -> {
+            long from = Math.max(offset, retained.from());
+            if (from >= retained.to()) {
+                return null;
+            }
+            IndexEntry found = first(new Probe(replica.key(), partitionId, from, timeMillis, bytesBefore, Probe.ANY));
+            found = found == null || found.endOffset() > retained.to() ? null : found;
+            // A lost batch just before it might be the true answer, and retention must not trim that.
+            long before = found == null ? retained.to() : found.baseOffset();
+            if (before > from) {
+                IndexEntry previous = new Walk(retained, before - 1).next();
+                if (previous.timeMillis() >= timeMillis && previous.bytesAfter() > bytesBefore) {
+                    throw missing(retained, previous.baseOffset(), before);
+                }
+            }
+            return found == null ? null : found.info();
+        });
+    }
+
+    @Nullable
+    BatchInfo firstBatchWithTimestamp(long partitionId, long offset, long timestamp) throws IOException {
+        return untilStable(partitionId, retained -> {
+            for (Walk walk = new Walk(retained, Math.max(offset, retained.from())); walk.offset < retained.to(); ) {
+                IndexEntry entry = walk.next();
+                if (entry.maxTimestamp() >= timestamp) {
+                    return entry.info();
+                }
+            }
+            return null;
+        });
+    }
+
+    private <T> @Nullable T untilStable(long partitionId, Lookup<T> lookup) throws IOException {
+        while (true) {
+            long version = parts.index().version();
+            OffsetRange retained = retained(partitionId);
+            try {
+                return lookup.attempt(retained);
+            } catch (Missing | DamagedRunException e) {
+                OffsetRange now = retained(partitionId);
+                if (version == parts.index().version() && now.from() == retained.from() && now.to() >= retained.to()) {
+                    if (e instanceof Missing missing) {
+                        parts.health().damaged(replica, missing.range);
+                    }
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private OffsetRange retained(long partitionId) {
+        Partition partition = replica.isDropped() ? null : replica.state().partition(partitionId);
+        return partition == null
+                ? new OffsetRange(partitionId, 0, 0)
+                : new OffsetRange(partitionId, partition.startOffset(), partition.nextOffset());
+    }
+
+    private @Nullable IndexEntry first(Probe probe) throws IOException {
+        return seek(probe).next();
+    }
+
+    private Cursor seek(Probe probe) throws IOException {
+        Memtable memtable = replica.memtable();
+        return new MergedCursor(List.of(
+                        memtable.seekCopies(probe),
+                        memtable.seekCommitted(probe),
+                        parts.index().seek(probe)))
+                .filter(parts.liveness()::isLive);
+    }
+
+    private Missing missing(OffsetRange retained, long from, long to) {
+        return new Missing(
+                replica.journal(),
+                new OffsetRange(retained.partitionId(), Math.max(from, retained.from()), Math.min(to, retained.to())));
+    }
+
+    /** Goes through a partition batch by batch, and notices holes. */
+    private final class Walk {
+        private final OffsetRange retained;
+        private final Cursor entries;
+        private long offset;
+
+        Walk(OffsetRange retained, long offset) throws IOException {
+            this.retained = retained;
+            this.entries = seek(Probe.from(replica.key(), retained.partitionId(), offset));
+            this.offset = offset;
+        }
+
+        IndexEntry next() throws IOException {
+            IndexEntry entry = entries.next();
+            while (entry != null && entry.endOffset() <= offset) {
+                entry = entries.next();
+            }
+            if (entry == null || entry.baseOffset() > offset) {
+                throw missing(retained, offset, entry == null ? retained.to() : entry.baseOffset());
+            }
+            offset = entry.endOffset();
+            return entry;
+        }
+    }
+}

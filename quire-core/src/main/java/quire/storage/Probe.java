@@ -1,0 +1,44 @@
+package quire.storage;
+
+/**
+ * Selects the batches of one partition that end after {@code offset}, have a journal time of at least {@code
+ * timeMillis}, end after {@code bytes} bytes, and have a producer's timestamp of at least {@code timestamp}. The first
+ * three only rise along a partition, so they can be searched for by halving.
+ */
+record Probe(int replica, long partitionId, long offset, long timeMillis, long bytes, long timestamp) {
+    static final long ANY = Long.MIN_VALUE;
+
+    static Probe from(int replica, long partitionId, long offset) {
+        return new Probe(replica, partitionId, offset, ANY, ANY, ANY);
+    }
+
+    /** Whether the entry, and so every one before it in the index, comes before all that is selected. */
+    boolean startsAfter(IndexEntry entry) {
+        int side = sideOf(entry);
+        return side < 0 || side == 0 && startsAfter(entry.endOffset(), entry.timeMillis(), entry.bytesAfter());
+    }
+
+    boolean startsAfter(long endOffset, long entryMillis, long bytesAfter) {
+        return endOffset <= offset || entryMillis < timeMillis || bytesAfter <= bytes;
+    }
+
+    /** Whether the entry belongs to a later partition. */
+    boolean endsBefore(IndexEntry entry) {
+        return sideOf(entry) > 0;
+    }
+
+    /** For an entry that isn't of a later partition. */
+    boolean selects(IndexEntry entry) {
+        return !startsAfter(entry) && entry.maxTimestamp() >= timestamp;
+    }
+
+    Probe after(IndexEntry entry) {
+        return new Probe(replica, partitionId, entry.endOffset(), timeMillis, bytes, timestamp);
+    }
+
+    private int sideOf(IndexEntry entry) {
+        return entry.replica() != replica
+                ? Integer.compare(entry.replica(), replica)
+                : Long.compare(entry.partitionId(), partitionId);
+    }
+}

@@ -1,0 +1,72 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches and verifies the records that index entries point to, with one read for each stretch of neighbours. */
+final class RecordReader {
+    private static final int MAX_READ_BYTES = 256 << 10;
+
+    private final StoreParts parts;
+
+    RecordReader(StoreParts parts) {
+        this.parts = parts;
+    }
+
+    /** A record for each entry, or null where it is damaged or gone. */
+    List<@Nullable LogRecord> read(List<IndexEntry> entries) throws IOException {
+        List<@Nullable LogRecord> records = new ArrayList<>(entries.size());
+        while (records.size() < entries.size()) {
+            int from = records.size();
+            long address = entries.get(from).address();
+            int length = entries.get(from).recordBytes();
+            int to = from + 1;
+            while (to < entries.size() && entries.get(to).address() == address + length && length < MAX_READ_BYTES) {
+                length += entries.get(to++).recordBytes();
+            }
+            DataFile file = parts.files().holding(address);
+            ByteBuffer bytes = file == null ? ByteBuffer.allocate(0) : fetch(file, address, length);
+            for (IndexEntry entry : entries.subList(from, to)) {
+                int index = (int) (entry.address() - address);
+                records.add(
+                        file == null || index + entry.recordBytes() > bytes.limit()
+                                ? null
+                                : LogRecord.verified(file, entry.address(), bytes.slice(index, entry.recordBytes())));
+            }
+        }
+        return records;
+    }
+
+    private ByteBuffer fetch(DataFile file, long address, int length) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(length);
+        while (bytes.hasRemaining()) {
+            long at = address + bytes.position();
+            if (!file.isSorted() && parts.cache().copy(at, bytes.remaining(), bytes)) {
+                break;
+            }
+            // What has left the cache is flushed, but the rest of the stretch may not be.
+            long flushedBytes = file.isSorted() ? length : parts.cache().oldestAddress() - at;
+            int count = (int) Math.min(bytes.remaining(), flushedBytes);
+            if (!readFully(file, at, bytes.slice(bytes.position(), count), bytes)) {
+                break;
+            }
+        }
+        return bytes.flip();
+    }
+
+    /** Fills a part of the whole, whose position it advances by what it could read. */
+    private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole) throws IOException {
+        parts.health().readBytes.add(part.remaining());
+        try {
+            parts.disk().read(file.name(), address - file.address(), part);
+        } catch (NoSuchFileException gone) {
+            return false;
+        }
+        whole.position(whole.position() + part.position());
+        return !part.hasRemaining();
+    }
+}

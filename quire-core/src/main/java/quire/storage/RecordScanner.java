@@ -1,0 +1,69 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a data file's valid records in order, stepping over whatever lies between them. */
+final class RecordScanner {
+    private static final int WINDOW_BYTES = 1 << 20;
+
+    private final Disk disk;
+    private final DataFile file;
+    private long address;
+    private long endAddress;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private long windowAddress;
+
+    RecordScanner(Disk disk, DataFile file, long fromAddress, long endAddress) {
+        this.disk = disk;
+        this.file = file;
+        this.address = fromAddress;
+        this.endAddress = endAddress;
+    }
+
+    /** The next valid record, whose bytes last until the next call. Bytes were skipped if it isn't adjacent. */
+    @Nullable
+    LogRecord next() throws IOException {
+        for (; load(LogRecord.HEADER_BYTES); address++) {
+            int length = LogRecord.claimedLength(window, index());
+            if (length > 0 && isPlausible(length) && load(length)) {
+                LogRecord record = LogRecord.verified(file, address, window.slice(index(), length));
+                if (record != null) {
+                    address += length;
+                    return record;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Spares the checksumming of megabytes at every byte of a damaged stretch: only a state can be huge. */
+    private boolean isPlausible(int length) {
+        return length <= 4 * WINDOW_BYTES
+                || window.get(index() + 8) == LogRecord.Kind.INSTALL.ordinal()
+                || window.get(index() + 8) == LogRecord.Kind.CONTROL.ordinal();
+    }
+
+    private int index() {
+        return (int) (address - windowAddress);
+    }
+
+    private boolean load(int length) throws IOException {
+        if (address + length > endAddress) {
+            return false;
+        }
+        if (address + length > windowAddress + window.limit()) {
+            int wanted = (int) Math.min(Math.max(length, WINDOW_BYTES), endAddress - address);
+            window = window.capacity() < wanted
+                    ? ByteBuffer.allocate(wanted)
+                    : window.clear().limit(wanted);
+            windowAddress = address;
+            disk.read(file.name(), address - file.address(), window);
+            if (window.flip().limit() < wanted) {
+                endAddress = address + window.limit();
+            }
+        }
+        return address + length <= endAddress;
+    }
+}

@@ -1,0 +1,191 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Works out what a disk holds: the newest checkpoint, then the log after it, as far as that is whole. It only reads, so
+ * inspection uses it too; {@link #secure} and {@link #tidy} make the changes that opening a store needs.
+ */
+final class Recovery {
+    static final String SET_ASIDE = "set-aside-";
+
+    private final Disk disk;
+    private final SortedMap<String, Long> listing;
+    private final SortedMap<Long, DataFile> onDisk = new TreeMap<>();
+    private final DataFiles files = new DataFiles();
+    private final List<String> losses = new ArrayList<>();
+    private final Checkpoint checkpoint;
+    private final Replay replay;
+    private final Collection<JournalTail> tails;
+    private long replayedTo;
+    private long provenFlushedAddress;
+    private long freshAddress;
+
+    /** @param nodeId for a disk that doesn't say whose it is */
+    Recovery(Disk disk, int nodeId) throws IOException {
+        this.disk = disk;
+        this.listing = disk.list();
+        listing.forEach((name, length) -> {
+            DataFile file = DataFile.named(name, length);
+            if (file != null) {
+                onDisk.put(file.address(), file);
+            }
+        });
+        Checkpoint newest = CheckpointFiles.readNewest(disk, listing);
+        checkpoint = newest != null ? newest : withoutCheckpoint(nodeId);
+        findNamedFiles();
+        replay = new Replay(disk, checkpoint, files);
+        replayLog();
+        tails = replay.finish(freshAddress);
+        if (replay.lostEntries()) {
+            losses.add("uncommitted entries from before the last checkpoint are damaged");
+        }
+    }
+
+    /** The beginning of time. If the log still reaches back that far, everything is rebuilt from it. */
+    private Checkpoint withoutCheckpoint(int nodeId) throws IOException {
+        Identity identity = Identity.of(nodeId, 0);
+        for (DataFile file : onDisk.values()) {
+            long end = Math.min(file.end(), file.address() + 1024);
+            LogRecord first = new RecordScanner(disk, file, file.address(), end).next();
+            if (first != null && first.kind() == LogRecord.Kind.IDENTITY && identity.clusterId() == 0) {
+                identity = Identity.read(first.body());
+            }
+        }
+        if (!onDisk.isEmpty()) {
+            losses.add("no checkpoint can be read");
+        }
+        return new Checkpoint(identity, 0, 0, 0, List.of(), List.of(), List.of());
+    }
+
+    private void findNamedFiles() {
+        for (Checkpoint.FileImage image : checkpoint.files()) {
+            DataFile file = image.toFile();
+            Long length = listing.get(file.name());
+            if (length == null) {
+                losses.add(file + " is missing");
+            } else {
+                files.add(file);
+                if (length < file.length()) {
+                    losses.add(file + " is " + (file.length() - length) + " bytes short");
+                }
+            }
+        }
+    }
+
+    private void replayLog() throws IOException {
+        replayedTo = checkpoint.logAddress();
+        provenFlushedAddress = replayedTo;
+        freshAddress = replayedTo;
+        for (DataFile segment : onDisk.headMap(DataFile.FIRST_SORTED_ADDRESS).values()) {
+            freshAddress = Math.max(freshAddress, segment.end() + 1);
+            // A segment is created only after all before it were flushed.
+            provenFlushedAddress = Math.max(provenFlushedAddress, segment.address());
+            boolean isBeforeCheckpoint = segment.address() < checkpoint.logAddress();
+            if (!isBeforeCheckpoint
+                    || files.holding(checkpoint.logAddress() - 1) instanceof DataFile last
+                            && last.address() == segment.address()) {
+                replaySegment(segment);
+            }
+        }
+        if (provenFlushedAddress > replayedTo) {
+            losses.add("the log is damaged at address " + Long.toHexString(replayedTo) + ", which had been flushed");
+        }
+    }
+
+    private void replaySegment(DataFile segment) throws IOException {
+        long before = replayedTo;
+        long from = Math.max(segment.address(), checkpoint.logAddress());
+        RecordScanner scanner = new RecordScanner(disk, segment, from, segment.end());
+        for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
+            provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
+            if (record.address() == replayedTo) {
+                replay.apply(record);
+                replayedTo = record.end();
+            }
+        }
+        if (replayedTo > before) {
+            files.add(new DataFile(segment.address(), segment.salt(), replayedTo - segment.address()));
+        }
+    }
+
+    Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    Identity identity() {
+        return replay.identity();
+    }
+
+    DataFiles files() {
+        return files;
+    }
+
+    Collection<JournalTail> tails() {
+        return tails;
+    }
+
+    /** Why flushed data may have been lost. Empty after any mere crash. */
+    List<String> losses() {
+        return losses;
+    }
+
+    long replayedBytes() {
+        return replayedTo - checkpoint.logAddress();
+    }
+
+    /** Where the log goes on: beyond all that is on the disk, valid or not, so that no address is used twice. */
+    long freshAddress() {
+        return freshAddress;
+    }
+
+    long nextSequence() {
+        return CheckpointFiles.unusedSequence(listing);
+    }
+
+    /**
+     * Makes what was recovered durable. The last bytes are written anew, not just synced: if their flush failed, the
+     * kernel may be showing them from its cache while taking them for written.
+     */
+    void secure() throws IOException {
+        DataFile last = replayedBytes() == 0 ? null : files.holding(replayedTo - 1);
+        if (last != null) {
+            for (long at = Math.max(provenFlushedAddress, last.address()); at < replayedTo; at += 1 << 20) {
+                long position = at - last.address();
+                int length = (int) Math.min(1 << 20, replayedTo - at);
+                disk.write(last.name(), position, disk.read(last.name(), position, length));
+            }
+            disk.sync(last.name());
+        }
+    }
+
+    /**
+     * Once a new checkpoint is durable, deletes the files that it has no use for. After a loss they are only renamed,
+     * because they may hold the only copy of something.
+     */
+    void tidy(List<Run> runs) throws IOException {
+        Set<String> used = new HashSet<>();
+        files.all().forEach(file -> used.add(file.name()));
+        runs.forEach(run -> used.add(run.name()));
+        for (String name : listing.keySet()) {
+            if (used.contains(name)) {
+                continue;
+            }
+            if (DataFile.named(name, 0) != null && !losses.isEmpty()) {
+                disk.rename(name, SET_ASIDE + name);
+            } else if (DataFile.named(name, 0) != null
+                    || CheckpointFiles.isCheckpoint(name)
+                    || name.endsWith(RunIndex.SUFFIX)) {
+                disk.delete(name);
+            }
+        }
+        disk.syncDirectory();
+    }
+}

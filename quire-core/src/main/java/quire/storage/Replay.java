@@ -1,0 +1,118 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quire.model.ByteReader;
+import quire.model.Entry;
+import quire.partition.JournalState;
+
+/** Brings a checkpoint's replicas up to date by applying the records that follow it. Changes nothing on disk. */
+final class Replay {
+    private final Map<Integer, JournalTail> byKey = new TreeMap<>();
+    /** Replicas that lost an entry, and its address. Nothing after that can be applied to them. */
+    private final Map<Integer, Long> lostFrom = new TreeMap<>();
+
+    private Identity identity;
+
+    Replay(Disk disk, Checkpoint checkpoint, DataFiles files) throws IOException {
+        identity = checkpoint.identity();
+        for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
+            JournalTail tail = new JournalTail(image.toHoldings());
+            byKey.put(image.key(), tail);
+            restoreUncommitted(disk, files, tail, image.uncommitted());
+        }
+    }
+
+    private void restoreUncommitted(Disk disk, DataFiles files, JournalTail tail, List<JournalTail.Extent> extents)
+            throws IOException {
+        for (JournalTail.Extent extent : extents) {
+            LogRecord record = read(disk, files.holding(extent.address()), extent);
+            if (record == null) {
+                lostFrom.put(tail.holdings().key(), extent.address());
+                return;
+            }
+            add(tail, record);
+        }
+    }
+
+    private static @Nullable LogRecord read(Disk disk, @Nullable DataFile file, JournalTail.Extent extent)
+            throws IOException {
+        return file == null
+                ? null
+                : LogRecord.verified(
+                        file,
+                        extent.address(),
+                        disk.read(file.name(), extent.address() - file.address(), extent.length()));
+    }
+
+    Identity identity() {
+        return identity;
+    }
+
+    boolean lostEntries() {
+        return !lostFrom.isEmpty();
+    }
+
+    /** @param endAddress beyond every record on the disk */
+    Collection<JournalTail> finish(long endAddress) {
+        lostFrom.forEach((key, address) -> {
+            JournalTail tail = byKey.get(key);
+            if (tail != null) {
+                tail.holdings().addTruncation(new Holdings.Truncation(address, endAddress));
+            }
+        });
+        return byKey.values();
+    }
+
+    void apply(LogRecord record) throws IOException {
+        int key = record.replica();
+        switch (record.kind()) {
+            case IDENTITY -> identity = Identity.read(record.body());
+            case CREATE ->
+                byKey.put(key, new JournalTail(Holdings.empty(key, record.body().int32())));
+            case DROP -> byKey.remove(key);
+            case MARK -> {}
+            case BATCH, CONTROL, COPY, TRUNCATE, INSTALL -> {
+                JournalTail tail = byKey.get(key);
+                if (tail != null && !lostFrom.containsKey(key)) {
+                    applyTo(tail, record);
+                }
+            }
+        }
+    }
+
+    private static void applyTo(JournalTail tail, LogRecord record) {
+        if (record.kind() == LogRecord.Kind.COPY) {
+            tail.holdings().memtable().addCopy(record.indexEntry());
+            return;
+        }
+        while (tail.committedEnd() < record.committedEnd()) {
+            tail.commitNext();
+        }
+        if (record.kind() == LogRecord.Kind.BATCH || record.kind() == LogRecord.Kind.CONTROL) {
+            add(tail, record);
+            return;
+        }
+        ByteReader body = record.body();
+        body.int64();
+        if (record.kind() == LogRecord.Kind.TRUNCATE) {
+            tail.truncate(body.int64(), record.address());
+        } else {
+            int transfer = body.int32();
+            tail.install(JournalState.decode(body.bytes()), transfer, record.address());
+        }
+    }
+
+    private static void add(JournalTail tail, LogRecord record) {
+        Entry entry = record.entry();
+        if (entry.position() != tail.end()) {
+            throw new IllegalStateException("the log has entry %d of journal %d where entry %d belongs"
+                    .formatted(entry.position(), tail.holdings().journal(), tail.end()));
+        }
+        tail.add(entry, record.holdsBatch() ? record.indexEntry() : null, record.address(), record.length());
+    }
+}

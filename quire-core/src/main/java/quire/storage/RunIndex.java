@@ -1,0 +1,147 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index as a stack of {@link Run}s, one from each checkpoint or split. A run is merged with all newer ones once they
+ * are twice its size together, so their number grows with the logarithm of the data.
+ */
+final class RunIndex implements BatchIndex {
+    static final String SUFFIX = ".index";
+
+    private final Disk disk;
+    private final Health health;
+    private final RunReader reader;
+    private final Liveness liveness;
+    private final Trash trash;
+    private final int entriesPerStep;
+    /** Runs count as at least this large, so that a trickle of tiny ones doesn't make the stack deep. */
+    private final int smallRunBytes;
+    /** The last started first. It covers only runs newer than the others', so a long merge holds up no short one. */
+    private final Deque<Merge> merges = new ArrayDeque<>();
+
+    private volatile List<Run> runs;
+    private volatile long version;
+    private long nextNumber;
+
+    RunIndex(StoreConfig config, Disk disk, Health health, Liveness liveness, Trash trash, List<Run> runs) {
+        this.disk = disk;
+        this.health = health;
+        this.reader = new RunReader(disk, health, config.indexCacheBytes());
+        this.liveness = liveness;
+        this.trash = trash;
+        this.entriesPerStep = Math.max(16, config.stepBytes() / 128);
+        this.smallRunBytes = config.checkpointBytes() / 512;
+        this.runs = runs;
+        for (Run run : runs) {
+            nextNumber = Math.max(nextNumber, HexFormat.fromHexDigitsToLong(run.name(), 0, 16) + 1);
+        }
+    }
+
+    @Override
+    public Cursor seek(Probe probe) throws IOException {
+        List<Cursor> cursors = new ArrayList<>();
+        for (Run run : runs.reversed()) {
+            cursors.add(reader.seek(run, probe));
+        }
+        return new MergedCursor(cursors);
+    }
+
+    @Override
+    public long version() {
+        return version;
+    }
+
+    @Override
+    public Run add(Cursor entries) throws IOException {
+        Run run = RunWriter.write(disk, nextName(), entries);
+        publish(List.of(), run);
+        return run;
+    }
+
+    @Override
+    public List<Run> runs() {
+        return runs;
+    }
+
+    @Override
+    public boolean step() throws IOException {
+        startMergeIfDue();
+        if (merges.isEmpty()) {
+            return false;
+        }
+        if (merges.getFirst().step()) {
+            merges.pop();
+        }
+        return true;
+    }
+
+    private void startMergeIfDue() throws IOException {
+        int firstIdle =
+                merges.isEmpty() ? 0 : runs.indexOf(merges.getFirst().inputs.getLast()) + 1;
+        int from = runs.size();
+        long newerBytes = 0;
+        for (int i = runs.size() - 1; i >= firstIdle; i--) {
+            long bytes = Math.max(runs.get(i).length(), smallRunBytes);
+            from = 2 * bytes <= newerBytes ? i : from;
+            newerBytes += bytes;
+        }
+        if (from < runs.size()) {
+            merges.push(new Merge(runs.subList(from, runs.size())));
+        }
+    }
+
+    private String nextName() {
+        return HexFormat.of().toHexDigits(nextNumber++) + SUFFIX;
+    }
+
+    private void publish(List<Run> replaced, Run run) throws IOException {
+        disk.sync(run.name());
+        health.indexBytes.add(run.length());
+        List<Run> next = new ArrayList<>(runs);
+        next.add(replaced.isEmpty() ? next.size() : next.indexOf(replaced.getFirst()), run);
+        next.removeAll(replaced);
+        runs = List.copyOf(next);
+        version++;
+        replaced.forEach(old -> trash.add(old.name(), old.length()));
+    }
+
+    private final class Merge {
+        private final List<Run> inputs;
+        private final Cursor entries;
+        private final RunWriter output;
+        private @Nullable IndexEntry last;
+
+        Merge(List<Run> inputs) throws IOException {
+            this.inputs = inputs;
+            List<Cursor> cursors = new ArrayList<>();
+            for (Run run : inputs.reversed()) {
+                cursors.add(reader.scan(run));
+            }
+            this.entries = new MergedCursor(cursors);
+            this.output = new RunWriter(disk, nextName());
+        }
+
+        /** Returns whether it is done. */
+        boolean step() throws IOException {
+            for (int i = 0; i < entriesPerStep; i++) {
+                IndexEntry entry = entries.next();
+                if (entry == null) {
+                    publish(inputs, output.finish());
+                    return true;
+                }
+                if (liveness.isLive(entry) && !MergedCursor.overrides(last, entry)) {
+                    output.add(entry);
+                    last = entry;
+                }
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,13 @@
+package quire.storage;
+
+/** The parts of an open store that most others need. */
+record StoreParts(
+        StoreConfig config,
+        Disk disk,
+        StoreThreads threads,
+        Health health,
+        DataFiles files,
+        LogCache cache,
+        BatchIndex index,
+        Liveness liveness,
+        Trash trash) {}

@@ -1,0 +1,13 @@
+package quire.storage;
+
+import java.util.concurrent.Executor;
+
+/**
+ * Where a store's work runs. Each executor runs its tasks one at a time, in order. No task waits for another, so one
+ * thread may serve all three.
+ *
+ * @param engine the thread that calls the store; never blocked
+ * @param flusher writes and flushes the log
+ * @param background writes checkpoints, merges the index, splits and scrubs, all in short steps
+ */
+public record StoreThreads(Executor engine, Executor flusher, Executor background) {}

@@ -1,0 +1,214 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import quire.model.ByteWriter;
+import quire.model.CommittedBatch;
+import quire.model.Entry;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+import quire.partition.JournalState;
+import quire.storage.LogRecord.Kind;
+
+/** A replica in the shared log: it writes a record for each change, and works out how much of it is flushed. */
+final class StoredReplica implements Replica {
+    private final JournalTail tail;
+    private final Holdings holdings;
+    private final LogWriter log;
+    private final LogCache cache;
+    private final Health health;
+    private final PartitionReader reader;
+    private final RandomGenerator random;
+    private long flushedEnd;
+    /** The last install's record, and the position that it jumped to. */
+    private long installAddress = -1;
+
+    private long installPosition;
+
+    /** @param tail all of which is flushed */
+    StoredReplica(JournalTail tail, LogWriter log, StoreParts parts, RandomGenerator random) {
+        this.tail = tail;
+        this.holdings = tail.holdings();
+        this.log = log;
+        this.cache = parts.cache();
+        this.health = parts.health();
+        this.reader = new PartitionReader(holdings, parts);
+        this.random = random;
+        this.flushedEnd = tail.end();
+    }
+
+    JournalTail tail() {
+        return tail;
+    }
+
+    @Override
+    public JournalState state() {
+        return holdings.state();
+    }
+
+    @Override
+    public long start() {
+        tail.shed(cache.oldestAddress());
+        return tail.start();
+    }
+
+    @Override
+    public long committedEnd() {
+        return tail.committedEnd();
+    }
+
+    @Override
+    public long flushedEnd() {
+        return flushedEnd;
+    }
+
+    @Override
+    public long end() {
+        return tail.end();
+    }
+
+    @Override
+    public int epochBefore(long position) {
+        return tail.epochBefore(position);
+    }
+
+    @Override
+    public Entry entry(long position) {
+        Entry uncommitted = tail.uncommittedEntry(position);
+        if (uncommitted != null) {
+            return uncommitted;
+        }
+        JournalTail.Extent extent = tail.extent(position);
+        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+        if (!cache.copy(extent.address(), extent.length(), bytes)) {
+            throw new IllegalArgumentException("entry " + position + " is before the start, " + start());
+        }
+        return new LogRecord(extent.address(), bytes.flip()).entry();
+    }
+
+    @Override
+    public void append(Entry entry) {
+        require(entry.position() == end(), "append at", entry.position());
+        long address = log.nextAddress();
+        IndexEntry located = null;
+        if (entry.payload() instanceof Payload.Batch batch) {
+            located = tail.locate(batch, entry.timeMillis(), address);
+            log.appendBatch(located, entry, committedEnd(), batch.bytes());
+        } else {
+            ByteWriter body = startBody();
+            entry.write(body);
+            log.append(Kind.CONTROL, holdings.key(), body.toArray());
+        }
+        tail.add(entry, located, address, (int) (log.endAddress() - address));
+    }
+
+    @Override
+    public void truncate(long newEnd) {
+        require(newEnd >= committedEnd(), "truncate to", newEnd);
+        if (newEnd < end()) {
+            byte[] body = startBody().int64(newEnd).toArray();
+            tail.truncate(newEnd, log.append(Kind.TRUNCATE, holdings.key(), body));
+            flushedEnd = Math.min(flushedEnd, newEnd);
+        }
+    }
+
+    @Override
+    public void commit(long newCommittedEnd) {
+        require(newCommittedEnd <= end(), "commit up to", newCommittedEnd);
+        while (committedEnd() < newCommittedEnd) {
+            health.applied(holdings.journal(), tail.commitNext());
+        }
+    }
+
+    @Override
+    public void storeCopies(List<CommittedBatch> batches) {
+        for (CommittedBatch batch : batches) {
+            int origin = batch.endOffset() <= state().nextOffset(batch.partitionId()) ? IndexEntry.MENDED : transfer();
+            IndexEntry located = IndexEntry.of(
+                    holdings.key(),
+                    batch.partitionId(),
+                    batch.bytes(),
+                    batch.timeMillis(),
+                    batch.bytesBefore(),
+                    log.nextAddress(),
+                    origin);
+            log.appendCopy(located, batch.bytes());
+            holdings.memtable().addCopy(located);
+        }
+    }
+
+    /** Random rather than counted, since a count could repeat after a crash and revive abandoned copies. */
+    private int transfer() {
+        if (holdings.openTransfer() == Holdings.NO_TRANSFER) {
+            holdings.setOpenTransfer(random.nextInt(IndexEntry.FIRST_TRANSFER, Integer.MAX_VALUE));
+        }
+        return holdings.openTransfer();
+    }
+
+    @Override
+    public void abandonCopies() {
+        holdings.setOpenTransfer(Holdings.NO_TRANSFER);
+    }
+
+    @Override
+    public void install(JournalState state) {
+        require(state.position() >= committedEnd(), "install a state at", state.position());
+        int transfer = holdings.openTransfer();
+        byte[] body = startBody().int32(transfer).bytes(state.encode()).toArray();
+        flushedEnd = Math.min(flushedEnd, committedEnd());
+        installAddress = log.append(Kind.INSTALL, holdings.key(), body);
+        installPosition = state.position();
+        tail.install(state, transfer, installAddress);
+    }
+
+    /** Takes note of the log's latest flush. Returns whether {@link #flushedEnd} rose. */
+    boolean noteFlush() {
+        long before = flushedEnd;
+        if (installAddress < log.flushedAddress()) {
+            flushedEnd = Math.max(flushedEnd, installPosition);
+            while (flushedEnd < end() && tail.address(flushedEnd) < log.flushedAddress()) {
+                flushedEnd++;
+            }
+        }
+        return flushedEnd > before;
+    }
+
+    private ByteWriter startBody() {
+        require(!holdings.isDropped(), "write, having been dropped, at", end());
+        return new ByteWriter().int64(committedEnd());
+    }
+
+    private void require(boolean allowed, String action, long position) {
+        if (!allowed) {
+            throw new IllegalStateException("journal %d, committed to %d and ending at %d, can't %s %d"
+                    .formatted(holdings.journal(), committedEnd(), end(), action, position));
+        }
+    }
+
+    @Override
+    public @Nullable ByteBuffer readFresh(
+            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        return reader.readFresh(partitionId, offset, maxBytes, allocator);
+    }
+
+    @Override
+    public List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException {
+        return reader.read(range, maxBytes);
+    }
+
+    @Override
+    public @Nullable BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore)
+            throws IOException {
+        return reader.firstBatchAfter(partitionId, offset, timeMillis, bytesBefore);
+    }
+
+    @Override
+    public @Nullable BatchInfo firstBatchWithTimestamp(long partitionId, long offset, long timestamp)
+            throws IOException {
+        return reader.firstBatchWithTimestamp(partitionId, offset, timestamp);
+    }
+}
