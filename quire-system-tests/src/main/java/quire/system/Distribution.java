@@ -28,17 +28,17 @@ public final class Distribution {
 
     /** The command line for {@code quire ARGUMENTS}. */
     public static List<String> command(List<String> arguments) {
-        Path launcher = launcher();
+        build();
+        Path launcher = checkout().resolve("dist/quire/bin/quire");
         return Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList();
     }
 
-    private static synchronized Path launcher() {
+    public static synchronized void build() {
         if (!built) {
             Processes.run(checkout().resolve("bin/build").toString(), "--if-stale")
                     .checked();
             built = true;
         }
-        return checkout().resolve("dist/quire/bin/quire");
     }
 
     /** Runs {@code quire ARGUMENTS} to its end. */

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.AfterEachCallback;
@@ -163,17 +164,18 @@ public final class TestCluster
     /** Waits until a running node leads the partition. */
     public NodeProcess leaderOf(String topic, int partition) {
         return awaitRunning("the leader of " + topic + "-" + partition, () -> {
-            Node leader = admin().describeTopics(List.of(topic))
-                    .topicNameValues()
-                    .values()
-                    .iterator()
-                    .next()
-                    .get()
-                    .partitions()
-                    .get(partition)
-                    .leader();
+            Node leader = describe(topic, partition).leader();
             return leader == null ? -1 : leader.id();
         });
+    }
+
+    /** The nodes that hold the partition, in the order of their ids. */
+    public List<NodeProcess> replicasOf(String topic, int partition) {
+        return describe(topic, partition).replicas().stream()
+                .map(Node::id)
+                .sorted()
+                .map(this::node)
+                .toList();
     }
 
     /** Waits until a running node leads the controller quorum. */
@@ -252,6 +254,15 @@ public final class TestCluster
     public void afterAll(ExtensionContext context) {
         keepLogs |= context.getExecutionException().isPresent();
         close();
+    }
+
+    private TopicPartitionInfo describe(String topic, int partition) {
+        var described = admin().describeTopics(List.of(topic))
+                .allTopicNames()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        return Objects.requireNonNull(described.get(topic)).partitions().get(partition);
     }
 
     private NodeProcess launch(Placement placement) {

@@ -1,0 +1,116 @@
+package quire.system.checker;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import quire.system.history.Event;
+import quire.system.history.Event.Commit;
+import quire.system.history.Event.CommittedOffset;
+import quire.system.history.Event.Fault;
+import quire.system.history.Event.Finished;
+import quire.system.history.Event.LatestOffset;
+import quire.system.history.Event.LeaderSeen;
+import quire.system.history.Event.Mishap;
+import quire.system.history.Event.OutOfRange;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.StartOffset;
+import quire.system.history.Event.TopicCreated;
+import quire.system.history.Event.UnknownTopic;
+import quire.system.history.Event.Write;
+import quire.system.history.Event.Writer;
+
+/** Divides a history by partition, and puts each part through all the checks. */
+public final class Checker {
+    private final Report report = new Report();
+    private final Events all = new Events();
+    private final Map<String, Events> byPartition = new HashMap<>();
+    private final Map<String, TopicCreated> topics = new HashMap<>();
+
+    private Checker(List<Event> history) {
+        for (Event event : history) {
+            all.add(event);
+            String partition = partitionOf(event);
+            if (partition != null) {
+                byPartition.computeIfAbsent(partition, _ -> new Events()).add(event);
+            }
+        }
+        all.of(TopicCreated.class).forEach(created -> topics.put(created.topic(), created));
+    }
+
+    public static Report check(List<Event> history) {
+        return new Checker(history).run();
+    }
+
+    private Report run() {
+        summarise();
+        var stalls = new StallCheck(all, report);
+        byPartition.forEach((partition, events) -> {
+            TopicCreated topic = topics.get(partition.substring(0, partition.lastIndexOf('-')));
+            if (topic == null) {
+                report.violation(Promise.HISTORY_IS_COMPLETE, 0, "no record of the creation of " + partition);
+                return;
+            }
+            var log = new MessageCheck(events, report).run();
+            new OffsetCheck(events, log, topic, report).run();
+            LeaderCheck.run(events, report);
+            GroupCheck.run(events, report);
+            stalls.check(events);
+        });
+        stalls.summarise();
+        for (UnknownTopic answer : all.of(UnknownTopic.class)) {
+            TopicCreated created = topics.get(answer.topic());
+            if (created != null && created.at() < answer.askedAt()) {
+                report.violation(Promise.UNKNOWN_TOPIC_IS_TRUE, answer.at(), answer + " after " + created);
+            }
+        }
+        all.of(Mishap.class).forEach(mishap -> report.violation(Promise.NO_MISHAPS, mishap.at(), mishap.what()));
+        return report;
+    }
+
+    private void summarise() {
+        List<Write> writes = all.of(Write.class);
+        long acknowledged = writes.stream().filter(Write::acknowledged).count();
+        if (acknowledged == 0 || all.of(Finished.class).isEmpty()) {
+            report.violation(Promise.HISTORY_IS_COMPLETE, 0, "nothing was acknowledged, or the recorder didn't finish");
+        }
+        report.note("%,d partitions; %,d writes acknowledged; the others: %s"
+                .formatted(
+                        byPartition.size(),
+                        acknowledged,
+                        writes.stream()
+                                .filter(write -> !write.acknowledged())
+                                .collect(Collectors.groupingBy(Write::error, TreeMap::new, Collectors.counting()))));
+        report.note("%,d messages read; %,d latest offsets; %,d start offsets (%,d past zero); %,d out of range"
+                .formatted(
+                        all.of(Read.class).stream()
+                                .mapToLong(read -> read.messages().size())
+                                .sum(),
+                        all.of(LatestOffset.class).size(),
+                        all.of(StartOffset.class).size(),
+                        all.of(StartOffset.class).stream()
+                                .filter(start -> start.offset() > 0)
+                                .count(),
+                        all.of(OutOfRange.class).size()));
+        report.note("%,d group commits confirmed; %,d read back"
+                .formatted(
+                        all.of(Commit.class).stream().filter(Commit::confirmed).count(),
+                        all.of(CommittedOffset.class).size()));
+    }
+
+    private static @Nullable String partitionOf(Event event) {
+        return switch (event) {
+            case Write e -> e.partition();
+            case Read e -> e.partition();
+            case LatestOffset e -> e.partition();
+            case StartOffset e -> e.partition();
+            case OutOfRange e -> e.partition();
+            case LeaderSeen e -> e.partition();
+            case Commit e -> e.partition();
+            case CommittedOffset e -> e.partition();
+            case TopicCreated _, Writer _, UnknownTopic _, Fault _, Mishap _, Finished _ -> null;
+        };
+    }
+}

@@ -1,0 +1,82 @@
+package quire.system.checker;
+
+import java.util.List;
+import java.util.NavigableMap;
+import quire.system.history.Event;
+import quire.system.history.Event.LatestOffset;
+import quire.system.history.Event.OutOfRange;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.StartOffset;
+import quire.system.history.Event.TopicCreated;
+import quire.system.history.Event.Write;
+
+/** Checks what was said about the two ends of one partition against what clients already knew when they asked. */
+final class OffsetCheck {
+    /** The broker's clock and the recorder's need not agree exactly. */
+    private static final long CLOCK_SLACK_MICROS = 1_000_000;
+
+    private final Events events;
+    private final NavigableMap<Long, Write> log;
+    private final TopicCreated topic;
+    private final Report report;
+    private final Floor end = new Floor();
+    private final Floor start = new Floor();
+
+    OffsetCheck(Events events, NavigableMap<Long, Write> log, TopicCreated topic, Report report) {
+        this.events = events;
+        this.log = log;
+        this.topic = topic;
+        this.report = report;
+    }
+
+    void run() {
+        List<Write> acknowledged =
+                events.of(Write.class).stream().filter(Write::acknowledged).toList();
+        end.learn(topic.at(), 0);
+        acknowledged.forEach(write -> end.learn(write.at(), write.offset() + 1));
+        events.of(Read.class)
+                .forEach(read -> end.learn(read.at(), read.messages().getLast().offset() + 1));
+        events.of(LatestOffset.class).forEach(answer -> end.learn(answer.at(), answer.offset()));
+        events.of(StartOffset.class).forEach(answer -> start.learn(answer.at(), answer.offset()));
+
+        events.of(OutOfRange.class).forEach(this::checkOutOfRange);
+        for (Write write : acknowledged) {
+            reaches(end, write.askedAt(), write.offset(), Promise.WRITES_IN_ORDER, write);
+        }
+        for (LatestOffset answer : events.of(LatestOffset.class)) {
+            reaches(end, answer.askedAt(), answer.offset(), Promise.LATEST_OFFSET_IS_CURRENT, answer);
+        }
+        for (StartOffset answer : events.of(StartOffset.class)) {
+            reaches(start, answer.askedAt(), answer.offset(), Promise.START_OFFSET_NEVER_FALLS, answer);
+            if (answer.offset() > 0 && !mayHaveExpired(answer.offset() - 1, answer.at())) {
+                report.violation(Promise.KEPT_UNTIL_EXPIRED, answer.at(), answer + " in " + topic);
+            }
+        }
+    }
+
+    /** An offset that is known not to be past the end can be out of range only by having expired, and for good. */
+    private void checkOutOfRange(OutOfRange answer) {
+        long knownEnd = end.before(answer.askedAt());
+        if (answer.offset() > knownEnd) {
+            return;
+        }
+        if (mayHaveExpired(answer.offset(), answer.at())) {
+            start.learn(answer.at(), answer.offset() + 1);
+        } else {
+            report.violation(Promise.OUT_OF_RANGE_IS_TRUE, answer.at(), answer + " with the end at " + knownEnd);
+        }
+    }
+
+    private boolean mayHaveExpired(long offset, long at) {
+        var known = log.floorEntry(offset);
+        long appendedAfter = known == null ? topic.at() : known.getValue().askedAt();
+        return at + CLOCK_SLACK_MICROS >= appendedAfter + topic.retentionMillis() * 1000;
+    }
+
+    private void reaches(Floor floor, long askedAt, long offset, Promise promise, Event answer) {
+        long known = floor.before(askedAt);
+        if (offset < known) {
+            report.violation(promise, askedAt, answer + " although " + known + " was already known");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package quire.system.faults;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
+import quire.system.Await;
+import quire.system.NodeProcess;
+import quire.system.TestCluster;
+import quire.system.history.History;
+import quire.system.recorder.Recorder;
+
+/** Injects faults one after another under a recorder's load, letting the cluster recover fully between them. */
+final class Campaign {
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+
+    private final Testbed testbed;
+    private final TestCluster cluster;
+    private final History history;
+    private final Recorder recorder;
+    private final Random random;
+
+    Campaign(Testbed testbed, History history, Recorder recorder, long seed) {
+        this.testbed = testbed;
+        this.cluster = testbed.cluster;
+        this.history = history;
+        this.recorder = recorder;
+        this.random = new Random(seed);
+    }
+
+    /** Deals the kinds like cards, so that each comes up once before any comes again, and then under its next aim. */
+    void run(List<FaultKind> kinds, List<Aim> aims, int faults) throws IOException {
+        List<FaultKind> deck = new ArrayList<>(kinds);
+        int firstAim = random.nextInt(aims.size());
+        for (int i = 0; i < faults; i++) {
+            if (i % deck.size() == 0) {
+                Collections.shuffle(deck, random);
+            }
+            FaultKind kind = deck.get(i % deck.size());
+            Aim aim = aims.get((firstAim + kinds.indexOf(kind) + i / deck.size()) % aims.size());
+            try {
+                strike(kind, aim, new Random(random.nextLong()));
+            } catch (AssertionError stuck) {
+                history.mishap("in or after " + kind + ": " + stuck.getMessage()
+                        + (stuck.getCause() == null
+                                ? ""
+                                : ": " + stuck.getCause().getMessage()));
+                return;
+            }
+        }
+    }
+
+    private void strike(FaultKind kind, Aim aim, Random dice) throws IOException {
+        List<NodeProcess> pair = aim == Aim.CONTROLLER ? controllerPair(dice) : journalPair(dice);
+        if (aim == Aim.FOLLOWER) {
+            pair = pair.reversed();
+        }
+        var strike = new Strike(testbed, recorder, history, dice, pair.getFirst(), pair.getLast());
+        System.out.printf(
+                "%s %s at %s %d%n",
+                LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MILLIS), kind, aim, strike.victim.id());
+        try {
+            kind.script.run(strike);
+        } finally {
+            history.add(strike.asEvent(kind, aim));
+        }
+        awaitRecovery();
+        strike.sleepBetween(500, 2500);
+    }
+
+    private void awaitRecovery() {
+        long since = history.now();
+        Await.until("all partitions take writes", RECOVERY_LIMIT, () -> {
+            restartCrashedNodes();
+            return recorder.hasWrittenSince(since);
+        });
+        restartCrashedNodes();
+        cluster.awaitReady();
+        long ready = history.now();
+        Await.until("all partitions still take writes", RECOVERY_LIMIT, () -> recorder.hasWrittenSince(ready));
+    }
+
+    private void restartCrashedNodes() {
+        for (NodeProcess node : cluster.nodes()) {
+            if (!node.isRunning()) {
+                history.mishap(node + " exited by itself");
+                node.restart();
+            }
+        }
+    }
+
+    private List<NodeProcess> controllerPair(Random dice) {
+        NodeProcess leader = cluster.controllerLeader();
+        return withOneOf(leader, cluster.controllerNodes(), dice);
+    }
+
+    private List<NodeProcess> journalPair(Random dice) {
+        List<TopicPartition> hot = recorder.hotPartitions();
+        TopicPartition partition = hot.get(dice.nextInt(hot.size()));
+        NodeProcess leader = cluster.leaderOf(partition.topic(), partition.partition());
+        return withOneOf(leader, cluster.replicasOf(partition.topic(), partition.partition()), dice);
+    }
+
+    private static List<NodeProcess> withOneOf(NodeProcess leader, List<NodeProcess> members, Random dice) {
+        List<NodeProcess> followers =
+                members.stream().filter(node -> node != leader).toList();
+        return List.of(leader, followers.get(dice.nextInt(followers.size())));
+    }
+}

@@ -1,0 +1,144 @@
+package quire.system.faults;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import quire.system.Await;
+import quire.system.Directories;
+import quire.system.NodeProcess;
+
+/** Disks that are old, empty, damaged, full, slow or without power. */
+final class DiskFaults {
+    private static final List<Duration> FLUSH_DELAYS =
+            List.of(Duration.ofMillis(300), Duration.ofSeconds(2), Duration.ofMinutes(1));
+
+    private DiskFaults() {}
+
+    /** A clean copy, from a node that was stopped for it. */
+    static void oldDisk(Strike strike) {
+        strike.victim.kill();
+        copyDisk(strike);
+        strike.victim.restart();
+        strike.outlast();
+        strike.victim.kill();
+        restoreDisk(strike);
+        strike.victim.start();
+    }
+
+    static void oldDiskCopiedLive(Strike strike) {
+        copyDiskAndLetItAge(strike);
+        strike.victim.kill();
+        restoreDisk(strike);
+        strike.victim.start();
+    }
+
+    static void oldDiskStartsFirst(Strike strike) {
+        copyDiskAndLetItAge(strike);
+        strike.cluster.killAll();
+        restoreDisk(strike);
+        startVictimFirst(strike);
+    }
+
+    static void emptyDisk(Strike strike) {
+        strike.victim.kill();
+        Directories.delete(strike.victim.data());
+        strike.victim.start();
+    }
+
+    static void emptyDiskStartsFirst(Strike strike) {
+        strike.cluster.killAll();
+        Directories.delete(strike.victim.data());
+        startVictimFirst(strike);
+    }
+
+    static void flippedBytes(Strike strike) throws IOException {
+        strike.victim.kill();
+        strike.log(DiskDamage.flipBytes(strike.victim.data(), strike.random));
+        strike.victim.start();
+    }
+
+    static void flippedBytesWhileRunning(Strike strike) throws IOException {
+        strike.log(DiskDamage.flipBytes(strike.victim.data(), strike.random));
+        strike.sleepBetween(5000, 6000);
+    }
+
+    static void truncatedFiles(Strike strike) throws IOException {
+        strike.victim.kill();
+        strike.log(DiskDamage.truncate(strike.victim.data(), strike.random));
+        strike.victim.start();
+    }
+
+    /** Something else takes the free space, and goes on taking whatever the node frees. */
+    static void fullDisk(Strike strike) {
+        LoopDisk disk = strike.testbed.disk(strike.victim);
+        for (int second = 0; second < Strike.BEYOND_THE_LIMIT.toSeconds() + 3; second++) {
+            disk.fill();
+            Await.sleep(Duration.ofSeconds(1));
+        }
+        disk.free();
+    }
+
+    static void slowDisk(Strike strike) throws IOException {
+        Duration delay = FLUSH_DELAYS.get(strike.random.nextInt(FLUSH_DELAYS.size()));
+        strike.log(List.of("each flush takes " + delay.toMillis() + " ms"));
+        strike.testbed.flushHook().delay(strike.victim, delay);
+        Await.sleep(Strike.BEYOND_THE_LIMIT);
+        strike.testbed.flushHook().restore(strike.victim);
+    }
+
+    /** A node may exit when its disk fails, so this restarts it as a supervisor would. */
+    static void failedFlush(Strike strike) throws IOException {
+        strike.testbed.flushHook().fail(strike.victim);
+        strike.sleepBetween(500, 1000);
+        strike.outlast();
+        strike.testbed.flushHook().restore(strike.victim);
+        strike.sleepBetween(1000, 2000);
+        strike.cluster.startStopped();
+    }
+
+    static void powerCut(Strike strike) {
+        cutPower(strike, List.of(strike.victim));
+        strike.outlast();
+        strike.victim.start();
+    }
+
+    /** The only fault that shows whether acknowledged writes were flushed: a killed process keeps its page cache. */
+    static void powerCutAll(Strike strike) {
+        cutPower(strike, strike.cluster.nodes());
+        strike.cluster.startStopped();
+    }
+
+    static void copyDiskAndLetItAge(Strike strike) {
+        copyDisk(strike);
+        strike.outlast();
+        strike.begin();
+    }
+
+    static void restoreDisk(Strike strike) {
+        DiskDamage.restore(strike.testbed.diskCopy(strike.victim), strike.victim.data());
+    }
+
+    private static void copyDisk(Strike strike) {
+        DiskDamage.copy(strike.victim.data(), strike.testbed.diskCopy(strike.victim));
+    }
+
+    /** Gives the bad disk every chance: first alone, then in a bare majority, and only then with everyone. */
+    private static void startVictimFirst(Strike strike) {
+        strike.victim.start();
+        strike.sleepBetween(3000, 4000);
+        List<NodeProcess> others = new ArrayList<>(strike.others());
+        Collections.shuffle(others, strike.random);
+        others.subList(0, others.size() / 2).forEach(NodeProcess::start);
+        strike.sleepBetween(5000, 7000);
+        strike.cluster.startStopped();
+    }
+
+    private static void cutPower(Strike strike, List<NodeProcess> nodes) {
+        nodes.parallelStream().forEach(NodeProcess::pause);
+        nodes.parallelStream().forEach(node -> strike.testbed.disk(node).powerOff());
+        nodes.parallelStream().forEach(NodeProcess::kill);
+        nodes.parallelStream().forEach(node -> strike.testbed.disk(node).powerOn());
+    }
+}

@@ -1,0 +1,79 @@
+package quire.system.faults;
+
+import static quire.system.faults.Equipment.FLUSH_HOOK;
+import static quire.system.faults.Equipment.NETWORK;
+import static quire.system.faults.Equipment.OWN_DISKS;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.Set;
+
+/** Every kind of fault. */
+enum FaultKind {
+    KILL(Limit.SINGLE, ProcessFaults::kill),
+    KILL_AND_RESTART_AT_ONCE(Limit.SINGLE, ProcessFaults::bounce),
+    SIGTERM(Limit.SINGLE, ProcessFaults::terminate),
+    SHORT_PAUSE(Limit.SINGLE, ProcessFaults::shortPause),
+    LONG_PAUSE(Limit.SINGLE, ProcessFaults::longPause),
+    MINUTE_PAUSE(Limit.SINGLE, ProcessFaults::minutePause),
+    KILL_ALL(Limit.QUORUM_LOST, ProcessFaults::killAll),
+    KILL_ALL_ONE_STAYS_DOWN(Limit.QUORUM_LOST, ProcessFaults::killAllOneStaysDown),
+
+    ISOLATE(Limit.SINGLE, NetworkFaults::isolate, NETWORK),
+    ISOLATE_FROM_PEERS(Limit.SINGLE, NetworkFaults::isolateFromPeers, NETWORK),
+    DEAF(Limit.SINGLE, NetworkFaults::deaf, NETWORK),
+    MUTE(Limit.SINGLE, NetworkFaults::mute, NETWORK),
+    ONE_WAY_CUT(Limit.SINGLE, NetworkFaults::oneWayCut, NETWORK),
+    ONE_WAY_DIALLING(Limit.SINGLE, NetworkFaults::oneWayDialling, NETWORK),
+    TWO_NODE_CUT(Limit.SINGLE, NetworkFaults::twoNodeCut, NETWORK),
+
+    OLD_DISK(Limit.SINGLE, DiskFaults::oldDisk),
+    OLD_DISK_COPIED_LIVE(Limit.SINGLE, DiskFaults::oldDiskCopiedLive),
+    OLD_DISK_STARTS_FIRST(Limit.QUORUM_LOST, DiskFaults::oldDiskStartsFirst),
+    EMPTY_DISK(Limit.SINGLE, DiskFaults::emptyDisk),
+    EMPTY_DISK_STARTS_FIRST(Limit.QUORUM_LOST, DiskFaults::emptyDiskStartsFirst),
+    FLIPPED_BYTES(Limit.SINGLE, DiskFaults::flippedBytes),
+    FLIPPED_BYTES_WHILE_RUNNING(Limit.SINGLE, DiskFaults::flippedBytesWhileRunning),
+    TRUNCATED_FILES(Limit.SINGLE, DiskFaults::truncatedFiles),
+    FULL_DISK(Limit.SINGLE, DiskFaults::fullDisk, OWN_DISKS),
+    SLOW_DISK(Limit.SINGLE, DiskFaults::slowDisk, FLUSH_HOOK),
+    FAILED_FLUSH(Limit.SINGLE, DiskFaults::failedFlush, FLUSH_HOOK),
+    POWER_CUT(Limit.SINGLE, DiskFaults::powerCut, OWN_DISKS),
+    POWER_CUT_ALL(Limit.QUORUM_LOST, DiskFaults::powerCutAll, OWN_DISKS),
+
+    OVERLAPPING(Limit.QUORUM_LOST, Combinations::overlapping, NETWORK),
+    ROLLING_KILLS(Limit.QUORUM_LOST, Combinations::rollingKills),
+    OLD_DISK_MEETS_LAGGARD(Limit.QUORUM_LOST, Combinations::oldDiskMeetsLaggard);
+
+    /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
+    enum Limit {
+        SINGLE,
+        QUORUM_LOST
+    }
+
+    /** Injects a fault and ends it, leaving every node started. */
+    interface Script {
+        void run(Strike strike) throws IOException;
+    }
+
+    final Limit limit;
+    final Script script;
+    final Set<Equipment> needs;
+
+    FaultKind(Limit limit, Script script, Equipment... needs) {
+        this.limit = limit;
+        this.script = script;
+        this.needs = Set.of(needs);
+    }
+
+    /** Why this kind can't be run, if it can't. */
+    Optional<String> obstacle(Set<Equipment> available, int controllers) {
+        if (this == KILL_ALL_ONE_STAYS_DOWN && controllers < 5) {
+            return Optional.of(this + " needs five controllers");
+        }
+        return needs.stream()
+                .filter(need -> !available.contains(need))
+                .findFirst()
+                .map(need -> this + " needs " + need.requirement);
+    }
+}

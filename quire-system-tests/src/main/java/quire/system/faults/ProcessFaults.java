@@ -1,0 +1,70 @@
+package quire.system.faults;
+
+import java.time.Duration;
+import quire.system.Await;
+import quire.system.NodeProcess;
+
+/** Kills and pauses. */
+final class ProcessFaults {
+    private static final Duration SHUTDOWN_LIMIT = Duration.ofSeconds(10);
+
+    private ProcessFaults() {}
+
+    static void kill(Strike strike) {
+        strike.victim.kill();
+        strike.outlast();
+        strike.victim.start();
+    }
+
+    /** The new incarnation may appear before the old one has been missed. */
+    static void bounce(Strike strike) {
+        strike.victim.kill();
+        strike.victim.start();
+    }
+
+    static void terminate(Strike strike) {
+        long began = System.nanoTime();
+        int exitCode = strike.victim.terminate();
+        Duration took = Duration.ofNanos(System.nanoTime() - began);
+        if (exitCode != 0 || took.compareTo(SHUTDOWN_LIMIT) > 0) {
+            strike.mishap(
+                    "on SIGTERM %s exited with %d after %d ms".formatted(strike.victim, exitCode, took.toMillis()));
+        }
+        strike.outlast();
+        strike.victim.start();
+    }
+
+    /** Around the failure timeout, so that the node often wakes in the middle of its own failover. */
+    static void shortPause(Strike strike) {
+        pause(strike, () -> strike.sleepBetween(300, 3000));
+    }
+
+    static void longPause(Strike strike) {
+        pause(strike, () -> Await.sleep(Strike.BEYOND_THE_LIMIT));
+    }
+
+    /** Longer than the one-minute timeouts that libraries tend to have. */
+    static void minutePause(Strike strike) {
+        pause(strike, () -> Await.sleep(Duration.ofSeconds(65)));
+    }
+
+    static void killAll(Strike strike) {
+        strike.cluster.killAll();
+        strike.sleepBetween(0, 2000);
+        strike.cluster.startStopped();
+    }
+
+    static void killAllOneStaysDown(Strike strike) {
+        strike.cluster.killAll();
+        strike.others().forEach(NodeProcess::start);
+        strike.end();
+        strike.awaitWrites(Duration.ofSeconds(62));
+        strike.victim.start();
+    }
+
+    private static void pause(Strike strike, Runnable meanwhile) {
+        strike.victim.pause();
+        meanwhile.run();
+        strike.victim.resume();
+    }
+}

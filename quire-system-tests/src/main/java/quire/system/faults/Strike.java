@@ -1,0 +1,93 @@
+package quire.system.faults;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import quire.system.Await;
+import quire.system.NodeProcess;
+import quire.system.TestCluster;
+import quire.system.history.Event.Fault;
+import quire.system.history.History;
+import quire.system.recorder.Recorder;
+
+/** One fault in progress: what a {@link FaultKind.Script} works with. */
+final class Strike {
+    /** Past the 10 s limit, so that a cluster which recovers only when the fault ends is caught. */
+    static final Duration BEYOND_THE_LIMIT = Duration.ofSeconds(12);
+
+    final Testbed testbed;
+    final TestCluster cluster;
+    final Random random;
+    final NodeProcess victim;
+
+    /** Shares a hot journal with the victim, or the controller quorum; one of the two leads it. */
+    final NodeProcess partner;
+
+    private final Recorder recorder;
+    private final History history;
+    private long from;
+    private long until = Long.MAX_VALUE;
+
+    Strike(
+            Testbed testbed,
+            Recorder recorder,
+            History history,
+            Random random,
+            NodeProcess victim,
+            NodeProcess partner) {
+        this.testbed = testbed;
+        this.cluster = testbed.cluster;
+        this.recorder = recorder;
+        this.history = history;
+        this.random = random;
+        this.victim = victim;
+        this.partner = partner;
+        from = history.now();
+    }
+
+    /** Marks the end of a script's harmless preparation. */
+    void begin() {
+        from = history.now();
+    }
+
+    /** Marks the return of a quorum, if that comes before the script's end. */
+    void end() {
+        until = history.now();
+    }
+
+    Fault asEvent(FaultKind kind, Aim aim) {
+        String target = "%s %d, partner %d".formatted(aim, victim.id(), partner.id());
+        return new Fault(
+                from, Math.min(until, history.now()), kind.name(), target, kind.limit == FaultKind.Limit.QUORUM_LOST);
+    }
+
+    List<NodeProcess> others() {
+        return cluster.nodes().stream().filter(node -> node != victim).toList();
+    }
+
+    void sleepBetween(int leastMillis, int mostMillis) {
+        Await.sleep(Duration.ofMillis(random.nextInt(leastMillis, mostMillis)));
+    }
+
+    /** Lets the cluster work on without the victim, so that it has something to miss. */
+    void outlast() {
+        awaitWrites(BEYOND_THE_LIMIT);
+        sleepBetween(500, 3000);
+    }
+
+    /** Returns when all partitions have taken a new write, or at the limit: the checker is the judge of that. */
+    void awaitWrites(Duration limit) {
+        long since = history.now();
+        while (!recorder.hasWrittenSince(since) && history.now() - since < limit.toNanos() / 1000) {
+            Await.sleep(Duration.ofMillis(100));
+        }
+    }
+
+    void mishap(String what) {
+        history.mishap(what);
+    }
+
+    void log(List<String> details) {
+        details.forEach(detail -> System.err.println(victim + ": " + detail));
+    }
+}

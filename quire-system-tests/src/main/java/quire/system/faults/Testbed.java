@@ -1,0 +1,89 @@
+package quire.system.faults;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quire.system.NodeProcess;
+import quire.system.Placement;
+import quire.system.PortBlock;
+import quire.system.Processes;
+import quire.system.TestCluster;
+
+/** A cluster, with whatever equipment its faults need fitted to each node. */
+final class Testbed implements AutoCloseable {
+    /** Holds the disks and namespaces; it can be deleted once the sandbox has ended. */
+    static final String FOLDER = "testbed";
+
+    final TestCluster cluster;
+
+    private final Path directory;
+    private final @Nullable Network network;
+    private final @Nullable FlushHook flushHook;
+    private final Map<Integer, LoopDisk> disks = new HashMap<>();
+    private final boolean ownDisks;
+    private final List<PortBlock> ports = new ArrayList<>();
+
+    Testbed(TestCluster cluster, Path directory, Set<Equipment> equipment) throws IOException {
+        this.directory = Files.createDirectories(directory.resolve(FOLDER));
+        if (Sandbox.isInside()) {
+            Processes.run("ip", "link", "set", "lo", "up").checked();
+        }
+        network = equipment.contains(Equipment.NETWORK) ? new Network(this.directory) : null;
+        flushHook = equipment.contains(Equipment.FLUSH_HOOK) ? new FlushHook(this.directory) : null;
+        ownDisks = equipment.contains(Equipment.OWN_DISKS);
+        this.cluster = cluster.in(directory);
+        if (network != null) {
+            cluster.set("auth", "none");
+        }
+    }
+
+    void start() {
+        cluster.placedBy(this::place).start();
+    }
+
+    Network network() {
+        return Objects.requireNonNull(network);
+    }
+
+    FlushHook flushHook() {
+        return Objects.requireNonNull(flushHook);
+    }
+
+    LoopDisk disk(NodeProcess node) {
+        return Objects.requireNonNull(disks.get(node.id()));
+    }
+
+    Path diskCopy(NodeProcess node) {
+        return directory.resolve("copy-" + node.id());
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+        disks.values().forEach(LoopDisk::discard);
+        ports.forEach(PortBlock::close);
+    }
+
+    private Placement place(int node) {
+        Path disk = directory.resolve("disk-" + node);
+        if (ownDisks) {
+            disks.put(node, new LoopDisk(disk));
+        }
+        List<String> wrapper = new ArrayList<>(network == null ? List.of() : network.connect(node));
+        if (flushHook != null) {
+            wrapper.addAll(flushHook.wrapper(node));
+        }
+        if (network != null) {
+            return new Placement(Network.host(node), Network.PORT, disk.resolve("data"), wrapper);
+        }
+        ports.add(PortBlock.reserve());
+        return new Placement("127.0.0.1", ports.getLast().first(), disk.resolve("data"), wrapper);
+    }
+}

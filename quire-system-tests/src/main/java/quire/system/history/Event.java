@@ -1,0 +1,79 @@
+package quire.system.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/**
+ * One line of a history. Times are microseconds since 1970, advanced by the recorder's monotonic clock:
+ * {@code askedAt} is taken before a request leaves, and {@code at} after its answer has arrived. Partitions are
+ * written {@code topic-index}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+    /** The cluster confirmed that it created the topic. */
+    record TopicCreated(long at, String topic, int partitions, long retentionMillis) implements Event {}
+
+    /**
+     * Introduces a producer.
+     *
+     * @param steady whether it writes to each of its partitions several times a second, and so can time a stall
+     */
+    record Writer(String name, boolean steady) implements Event {}
+
+    /**
+     * A message and its fate.
+     *
+     * @param offset where it was acknowledged, or -1
+     * @param error the Kafka error's name, or empty if it was acknowledged
+     */
+    record Write(
+            long askedAt,
+            long at,
+            String writer,
+            long sequence,
+            String partition,
+            int checksum,
+            long offset,
+            String error)
+            implements Event {
+        public boolean acknowledged() {
+            return error.isEmpty();
+        }
+    }
+
+    /** What a reader whose position was {@code from} was given next. */
+    record Read(long at, String reader, String partition, long from, List<Message> messages) implements Event {
+        /** The reader that goes through all partitions once the faults and the writes have stopped. */
+        public static final String FINAL_READER = "final";
+    }
+
+    /** A message as it was read: who it says wrote it, and the checksum of the bytes that arrived. */
+    record Message(long offset, int leaderEpoch, String writer, long sequence, int checksum) {}
+
+    record LatestOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
+
+    record StartOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
+
+    record OutOfRange(long askedAt, long at, String source, String partition, long offset) implements Event {}
+
+    record UnknownTopic(long askedAt, long at, String source, String topic) implements Event {}
+
+    /** A node's Metadata answer differed from its previous one. The leader is -1 if it named none. */
+    record LeaderSeen(long at, String source, String partition, int leader, int epoch) implements Event {}
+
+    record Commit(long askedAt, long at, String group, String partition, long offset, boolean confirmed)
+            implements Event {}
+
+    /** A group's offset as it was read back; -1 if the group was said to have none. */
+    record CommittedOffset(long askedAt, long at, String source, String group, String partition, long offset)
+            implements Event {}
+
+    /** A fault. Lines like this may be appended to a history for faults that were injected from outside. */
+    record Fault(long from, long until, String kind, String target, boolean quorumLost) implements Event {}
+
+    /** Something that should not happen at all, such as a node's crash or a client's fatal error. */
+    record Mishap(long at, String what) implements Event {}
+
+    /** The recorder has ended in good order. */
+    record Finished(long at) implements Event {}
+}

@@ -1,0 +1,75 @@
+package quire.system.recorder;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.apache.kafka.common.requests.ResponseHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends Kafka requests to one node, whatever the cluster's metadata says of it.
+ *
+ * <p>It has no handshake and gives up quickly, so a frozen node always has a fresh question waiting in its socket
+ * at the moment that it wakes: the moment at which it is most likely to answer wrongly.
+ */
+public final class RawConnection implements AutoCloseable {
+    private static final int TIMEOUT_MILLIS = 2000;
+
+    private final InetSocketAddress address;
+    private @Nullable Socket socket;
+
+    public RawConnection(String host, int port) {
+        address = new InetSocketAddress(host, port);
+    }
+
+    /** The node's answer, or nothing if it was silent or closed the connection. */
+    public <R extends ApiMessage> Optional<R> ask(ApiMessage request, int version, R response) {
+        var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, "probe", 0);
+        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
+        try {
+            if (socket == null) {
+                socket = new Socket();
+                socket.setTcpNoDelay(true);
+                socket.setSoTimeout(TIMEOUT_MILLIS);
+                socket.connect(address, TIMEOUT_MILLIS);
+            }
+            socket.getOutputStream()
+                    .write(ByteBuffer.allocate(Integer.BYTES + body.remaining())
+                            .putInt(body.remaining())
+                            .put(body)
+                            .array());
+            var in = new DataInputStream(socket.getInputStream());
+            byte[] frame = new byte[in.readInt()];
+            in.readFully(frame);
+            ByteBuffer answer = ByteBuffer.wrap(frame);
+            ResponseHeader.parse(answer, header.apiKey().responseHeaderVersion((short) version));
+            response.read(new ByteBufferAccessor(answer), (short) version);
+            return Optional.of(response);
+        } catch (IOException silence) {
+            close();
+            return Optional.empty();
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (socket != null) {
+                socket.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } finally {
+            socket = null;
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package quire.system.recorder;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import quire.system.Await;
+import quire.system.history.Event.Finished;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.Writer;
+import quire.system.history.History;
+import quire.system.recorder.StockWriter.Mode;
+
+/** Creates the topics, keeps all the clients running until {@link #finish}, and then reads everything back. */
+public final class Recorder {
+    private static final Duration STEADY_PERIOD = Duration.ofMillis(200);
+    private static final Duration HOT_PERIOD = Duration.ofMillis(10);
+    private static final Duration PROBE_PERIOD = Duration.ofMillis(200);
+    private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+    private static final int QUIET_MESSAGE_BYTES = 200;
+    private static final int HOT_MESSAGE_BYTES = 2048;
+    private static final int PARTITIONS_PER_CLIENT = 2500;
+    private static final int PROBED_PER_NODE = 8;
+    private static final int GROUP_PARTITIONS = 10;
+
+    private final Session session;
+    private final Admin admin;
+    private final Topics topics;
+    private final List<LongPredicate> steadyWriters = new ArrayList<>();
+    private final Map<String, List<GroupMember>> groups = new HashMap<>();
+
+    /** Returns once every steady partition has taken a write. All nodes must be up, so that each gets its probes. */
+    public Recorder(String bootstrap, Workload workload, History history) {
+        session = new Session(bootstrap, history);
+        admin = Admin.create(session.clientSettings("admin"));
+        topics = new Topics(session, admin, workload);
+        startWriters(workload);
+        session.spawn("topic-maker", () -> session.every(Duration.ofSeconds(1), topics::createAnother));
+        session.spawn("tail", this::followTails);
+        session.spawn("backlog", () -> session.every(Duration.ofSeconds(2), this::rereadBacklog));
+        if (!workload.noGroups) {
+            Stream.of("classic", "consumer").forEach(this::startGroup);
+        }
+        Collection<Node> nodes = admin.describeCluster()
+                .nodes()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        nodes.forEach(node -> startProbes(node, nodes.size()));
+        awaitProgress();
+    }
+
+    /** The busy partitions, whose leaders and followers are the ones worth hitting. */
+    public List<TopicPartition> hotPartitions() {
+        return topics.hot;
+    }
+
+    /** Whether every steady writer has, on each of its partitions, had a write acknowledged that it sent since. */
+    public boolean hasWrittenSince(long time) {
+        return steadyWriters.stream().allMatch(writer -> writer.test(time));
+    }
+
+    /** Call once the faults have stopped. */
+    public void finish() throws InterruptedException {
+        awaitProgress();
+        session.stop(RECOVERY_LIMIT.multipliedBy(2));
+        admin.close(Duration.ZERO);
+        chunks(topics.all()).parallelStream().forEach(this::readFinally);
+        session.history.add(new Finished(session.now()));
+    }
+
+    private void awaitProgress() {
+        long since = session.now();
+        try {
+            Await.until("all partitions take writes", RECOVERY_LIMIT, () -> hasWrittenSince(since));
+            groups.forEach((group, members) -> Await.until(
+                    group + " commits",
+                    RECOVERY_LIMIT,
+                    () -> members.stream().anyMatch(member -> member.hasCommittedSince(since))));
+        } catch (AssertionError e) {
+            session.history.mishap(e.toString());
+        }
+    }
+
+    private void startWriters(Workload workload) {
+        startSteadyWriter("idempotent", Mode.IDEMPOTENT, "none", topics.steady);
+        startSteadyWriter("single-attempt", Mode.SINGLE_ATTEMPT, "lz4", topics.steadyAndHot());
+
+        var hot = new StockWriter(session, new Writer("hot", true), Mode.IDEMPOTENT, "none");
+        steadyWriters.add(since -> hot.hasWrittenSince(since, topics.hot));
+        long perStep = Math.ceilDiv(workload.hotRate * HOT_PERIOD.toMillis(), 1000);
+        var turn = new AtomicInteger();
+        session.spawn("hot", () -> {
+            try (hot) {
+                session.every(HOT_PERIOD, () -> {
+                    for (int i = 0; i < perStep; i++) {
+                        hot.send(topics.hot.get(turn.getAndIncrement() % topics.hot.size()), HOT_MESSAGE_BYTES);
+                    }
+                });
+            }
+        });
+        session.spawn("sweeper", this::sweep);
+    }
+
+    private void startSteadyWriter(String name, Mode mode, String compression, List<TopicPartition> partitions) {
+        var writer = new StockWriter(session, new Writer(name, true), mode, compression);
+        writer.lookUp(partitions);
+        steadyWriters.add(since -> writer.hasWrittenSince(since, partitions));
+        session.spawn(name, () -> {
+            try (writer) {
+                session.every(STEADY_PERIOD, () -> partitions.forEach(p -> writer.send(p, QUIET_MESSAGE_BYTES)));
+            }
+        });
+    }
+
+    /** Short-lived producers write once to every partition, over and over; the first sweep is always completed. */
+    private void sweep() {
+        int producers = 0;
+        for (int round = 0; session.isRunning(); round++) {
+            for (List<TopicPartition> chunk : chunks(topics.all())) {
+                if (round > 0 && !session.isRunning()) {
+                    return;
+                }
+                try (var writer = new StockWriter(
+                        session, new Writer("sweeper-" + producers++, false), Mode.IDEMPOTENT, "zstd")) {
+                    writer.lookUp(chunk);
+                    chunk.forEach(partition -> writer.send(partition, QUIET_MESSAGE_BYTES));
+                }
+                if (round > 0) {
+                    Await.sleep(Duration.ofSeconds(2));
+                }
+            }
+        }
+    }
+
+    private void followTails() {
+        try (var reader = new StockReader(session, "tail", topics.steadyAndHot())) {
+            reader.follow();
+        }
+    }
+
+    /** Old messages come from the disk, which is where flipped bytes and bad splits would show. */
+    private void rereadBacklog() {
+        List<TopicPartition> some = new ArrayList<>(topics.steady);
+        Collections.shuffle(some);
+        try (var reader = new StockReader(session, "backlog", some.subList(0, Math.min(some.size(), 5)))) {
+            reader.readToEnd(session::isRunning);
+        }
+    }
+
+    private void readFinally(List<TopicPartition> chunk) {
+        long deadline = session.now() + RECOVERY_LIMIT.toNanos() / 1000;
+        try (var reader = new StockReader(session, Read.FINAL_READER, chunk)) {
+            Set<TopicPartition> unfinished = reader.readToEnd(() -> session.now() < deadline);
+            if (!unfinished.isEmpty()) {
+                session.history.mishap("%d partitions could not be read to their ends, such as %s"
+                        .formatted(unfinished.size(), unfinished.iterator().next()));
+            }
+        } catch (KafkaException e) {
+            session.history.mishap("the final read failed with " + e);
+        }
+    }
+
+    private void startGroup(String protocol) {
+        String group = protocol + "." + topics.run;
+        List<String> subscription =
+                groupPartitions().stream().map(TopicPartition::topic).distinct().toList();
+        List<GroupMember> members = IntStream.range(0, 2)
+                .mapToObj(i -> new GroupMember(session, group, protocol, i))
+                .toList();
+        groups.put(group, members);
+        members.forEach(member -> session.spawn(member.name(), () -> member.consume(subscription)));
+    }
+
+    private List<TopicPartition> groupPartitions() {
+        return topics.steady.subList(0, Math.min(topics.steady.size(), GROUP_PARTITIONS));
+    }
+
+    /** Each question has its own connection, so that one that hangs doesn't hold up the others. */
+    private void startProbes(Node node, int nodeCount) {
+        List<TopicPartition> probed = topics.steadyAndHot().stream()
+                .limit((long) PROBED_PER_NODE * nodeCount)
+                .toList();
+        Map<String, Consumer<Probe>> questions = new HashMap<>(Map.of(
+                "latest", probe -> probe.latestOffsets(probed),
+                "start", probe -> probe.startOffsets(topics.hot),
+                "fetch", probe -> probe.fetch(probed),
+                "produce", probe -> probe.produce(probed),
+                "metadata",
+                        probe -> probe.metadata(
+                                Stream.concat(probed.stream(), newestTopics()).toList())));
+        groups.keySet().forEach(group -> questions.put(group, probe -> probe.groupOffsets(group, groupPartitions())));
+        questions.forEach((topic, question) -> {
+            String source = topic + "@node" + node.id();
+            session.spawn(source, () -> {
+                try (var connection = new RawConnection(node.host(), node.port())) {
+                    var probe = new Probe(session, connection, source);
+                    session.every(PROBE_PERIOD, () -> question.accept(probe));
+                }
+            });
+        });
+    }
+
+    private Stream<TopicPartition> newestTopics() {
+        return topics.late.stream().skip(Math.max(0, topics.late.size() - 20));
+    }
+
+    private static List<List<TopicPartition>> chunks(List<TopicPartition> partitions) {
+        return partitions.stream()
+                .gather(Gatherers.windowFixed(PARTITIONS_PER_CLIENT))
+                .toList();
+    }
+}

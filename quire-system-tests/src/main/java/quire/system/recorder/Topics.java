@@ -1,0 +1,93 @@
+package quire.system.recorder;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import quire.system.history.Event.TopicCreated;
+
+/** The recording's topics: quiet ones kept a week, hot ones kept seconds, and new ones made while faults strike. */
+final class Topics {
+    private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
+    private static final int PARTITIONS_PER_TOPIC = 5;
+    private static final int HOT_TOPICS = 2;
+    private static final int TOPICS_PER_REQUEST = 500;
+
+    private final Session session;
+    private final Admin admin;
+
+    /** Sets this recording's names apart from those of earlier ones in the same cluster. */
+    final String run = Long.toString(System.currentTimeMillis() / 1000, Character.MAX_RADIX);
+
+    final List<TopicPartition> quiet;
+    final List<TopicPartition> steady;
+    final List<TopicPartition> hot;
+    final List<TopicPartition> late = new CopyOnWriteArrayList<>();
+    private int lateAttempts;
+
+    Topics(Session session, Admin admin, Workload workload) {
+        this.session = session;
+        this.admin = admin;
+        quiet = create("quiet", Math.ceilDiv(workload.partitions, PARTITIONS_PER_TOPIC), WEEK_MILLIS);
+        hot = create("hot", HOT_TOPICS, workload.hotRetentionMillis);
+        steady = quiet.subList(0, Math.min(quiet.size(), workload.steadyPartitions));
+    }
+
+    List<TopicPartition> steadyAndHot() {
+        return Stream.concat(hot.stream(), steady.stream()).toList();
+    }
+
+    List<TopicPartition> all() {
+        return Stream.of(hot, quiet, late).flatMap(List::stream).toList();
+    }
+
+    /** Gives the controllers something new to forget. A topic whose creation is not confirmed is never used. */
+    void createAnother() {
+        String name = "late" + lateAttempts++ + "." + run;
+        try {
+            admin.createTopics(List.of(new NewTopic(name, 1, (short) 3)), new CreateTopicsOptions().timeoutMs(5000))
+                    .all()
+                    .get();
+            session.history.add(new TopicCreated(session.now(), name, 1, WEEK_MILLIS));
+            late.add(new TopicPartition(name, 0));
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof TopicExistsException)) {
+                session.history.mishap("creating " + name + " failed with " + e.getCause());
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private List<TopicPartition> create(String tenantPrefix, int count, long retentionMillis) {
+        List<TopicPartition> partitions = new ArrayList<>();
+        for (int first = 0; first < count; first += TOPICS_PER_REQUEST) {
+            List<NewTopic> topics = IntStream.range(first, Math.min(count, first + TOPICS_PER_REQUEST))
+                    .mapToObj(i -> new NewTopic(tenantPrefix + i + "." + run, PARTITIONS_PER_TOPIC, (short) 3)
+                            .configs(Map.of("retention.ms", "" + retentionMillis)))
+                    .toList();
+            admin.createTopics(topics)
+                    .all()
+                    .toCompletionStage()
+                    .toCompletableFuture()
+                    .join();
+            for (NewTopic topic : topics) {
+                session.history.add(
+                        new TopicCreated(session.now(), topic.name(), PARTITIONS_PER_TOPIC, retentionMillis));
+                IntStream.range(0, PARTITIONS_PER_TOPIC)
+                        .forEach(i -> partitions.add(new TopicPartition(topic.name(), i)));
+            }
+        }
+        return List.copyOf(partitions);
+    }
+}

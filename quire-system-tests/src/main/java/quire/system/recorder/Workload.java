@@ -1,0 +1,24 @@
+package quire.system.recorder;
+
+import picocli.CommandLine.Option;
+
+/** The size of the load, as command-line options. */
+public final class Workload {
+    @Option(names = "--partitions", description = "Partitions with a week's retention (default: ${DEFAULT-VALUE}).")
+    int partitions = 50;
+
+    @Option(
+            names = "--steady-partitions",
+            description = "How many of them are written five times a second, to time stalls; the rest are swept"
+                    + " in turn. Keep it several times the number of journals (default: ${DEFAULT-VALUE}).")
+    int steadyPartitions = 1000;
+
+    @Option(names = "--hot-rate", description = "2 KB messages a second to hot topics (default: ${DEFAULT-VALUE}).")
+    int hotRate = 500;
+
+    @Option(names = "--hot-retention-ms", description = "Retention of hot topics (default: ${DEFAULT-VALUE}).")
+    long hotRetentionMillis = 10_000;
+
+    @Option(names = "--no-groups", description = "Runs no consumer groups.")
+    boolean noGroups;
+}
