@@ -27,6 +27,30 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
         return node != null && node.isRunning() && node.member().equals(member);
     }
 
+    /** Why a journal can take no writes, and for whom it waits; empty if the table shows no reason. */
+    public String waitingFor(JournalRow row) {
+        if (row.hasLeader()) {
+            List<Integer> others =
+                    row.replicas().stream().filter(node -> node != row.leader()).toList();
+            return inSyncNodes(row).size() >= JournalRow.MIN_COPIES
+                    ? ""
+                    : "one of nodes " + others + " to run and catch up, since a write needs two copies";
+        }
+        List<Integer> members = row.inSync().stream().map(Member::node).toList();
+        List<Integer> down = members.stream()
+                .filter(id -> !(nodes.get(id) instanceof NodeInfo node && node.isRunning()))
+                .toList();
+        if (!down.isEmpty()) {
+            return "nodes " + down + " to return: the last in sync were " + members
+                    + ", and it takes two of their disks to show which log is complete";
+        }
+        boolean anyIntact =
+                members.stream().anyMatch(id -> nodes.get(id) instanceof NodeInfo node && row.hasDiskOf(node.member()));
+        return anyIntact
+                ? "nodes " + members + " to compare their logs"
+                : "an operator: nodes " + members + " all lost data from their disks; see `quire journal accept-loss`";
+    }
+
     /** The nodes that are truly in sync now, leaving out members that have stopped but can't be removed yet. */
     public List<Integer> inSyncNodes(JournalRow row) {
         return row.inSync().stream().filter(this::isRunning).map(Member::node).toList();

@@ -13,6 +13,7 @@ public final class Partition {
     private long bytesBeforeStart;
     private long bytesEver;
     private long oldestMillis;
+    private boolean worthTrimming = true;
 
     /** Its place in the {@link DueQueue}, or -1. */
     int queueIndex = -1;
@@ -51,6 +52,16 @@ public final class Partition {
         return bytesEver - bytesBeforeStart;
     }
 
+    /** False once a trim has found nothing to drop, as when a single batch exceeds the size limit, until it grows. */
+    public boolean isWorthTrimming() {
+        return worthTrimming;
+    }
+
+    /** The size limit may have changed. */
+    public void reconsiderTrimming() {
+        worthTrimming = true;
+    }
+
     /** No retained batch has an earlier journal time than this. */
     public long oldestMillis() {
         return oldestMillis;
@@ -65,6 +76,7 @@ public final class Partition {
             oldestMillis = timeMillis;
         }
         bytesEver += batch.length;
+        worthTrimming = true;
         nextOffset = Batches.baseOffset(batch) + Batches.recordCount(batch);
     }
 
@@ -72,6 +84,7 @@ public final class Partition {
         if (trim.startOffset() >= startOffset && trim.startOffset() <= nextOffset) {
             bytesBeforeStart = Math.max(bytesBeforeStart, trim.bytesBefore());
             oldestMillis = Math.max(oldestMillis, trim.oldestMillis());
+            worthTrimming = trim.startOffset() > startOffset;
             startOffset = trim.startOffset();
         }
     }

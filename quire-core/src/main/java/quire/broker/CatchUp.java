@@ -1,0 +1,86 @@
+package quire.broker;
+
+import org.jspecify.annotations.Nullable;
+import quire.broker.CopyMessage.SomeBatches;
+import quire.broker.CopyMessage.State;
+import quire.broker.CopyMessage.WantState;
+import quire.model.Ticks;
+import quire.partition.JournalState;
+
+/**
+ * One round of catching up a replica that the leader's tail no longer reaches: fetch the leader's state, copy the
+ * offsets that this replica lacks, and jump to that state. What the journal gained meanwhile takes a shorter round.
+ */
+final class CatchUp {
+    private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
+    private final HostedJournal journal;
+    private final NodeContext node;
+    private final RangePuller puller;
+    private final boolean firstRound;
+    private @Nullable JournalState target;
+    private int ticksUntilAsking;
+    private int fruitlessTicks;
+
+    /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
+    CatchUp(HostedJournal journal, NodeContext node, boolean firstRound) {
+        this.journal = journal;
+        this.node = node;
+        this.puller = new RangePuller(journal, node);
+        this.firstRound = firstRound;
+    }
+
+    void onState(State state) {
+        if (target == null) {
+            target = JournalState.decode(state.encoded());
+            puller.want(target.rangesBeyond(journal.replica().state()), target.position());
+        }
+        proceed();
+    }
+
+    void onBatches(SomeBatches batches) {
+        int bytes = puller.onBatches(batches);
+        if (bytes >= 0) {
+            fruitlessTicks = 0;
+            if (firstRound) {
+                node.catchUpBudget().spend(bytes);
+            }
+            proceed();
+        }
+    }
+
+    void tick() {
+        ticksUntilAsking--;
+        puller.tick();
+        // One that gets nowhere must not keep the others from their turn.
+        if (++fruitlessTicks > 2 * PATIENCE_TICKS) {
+            fruitlessTicks = 0;
+            node.catchUpBudget().finish(journal.id());
+            return;
+        }
+        proceed();
+    }
+
+    void proceed() {
+        boolean throttled = firstRound && !journal.isShortOfCopies();
+        if (throttled
+                && !(node.catchUpBudget().tryStart(journal.id())
+                        && node.catchUpBudget().hasBytes())) {
+            return;
+        }
+        if (target != null) {
+            puller.pull();
+        } else if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
+            ticksUntilAsking = PATIENCE_TICKS;
+            node.send(
+                    journal.row().leader(),
+                    new WantState(journal.id(), journal.row().lossEpoch()));
+        }
+    }
+
+    /** The state to jump to, once all its batches are here. */
+    @Nullable
+    JournalState result() {
+        return puller.isDone() ? target : null;
+    }
+}

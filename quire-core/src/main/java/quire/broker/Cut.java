@@ -1,0 +1,31 @@
+package quire.broker;
+
+import java.io.IOException;
+import quire.model.Payload;
+import quire.storage.BatchInfo;
+import quire.storage.Replica;
+
+/**
+ * Where a partition should start, before the index has been asked for the exact batch.
+ *
+ * @param offset keep nothing before this offset,
+ * @param timeMillis nor any batch older than this,
+ * @param bytesBefore nor any batch that ends within this many bytes of the partition's beginning
+ * @param everything the trim to make if no batch is to be kept
+ */
+record Cut(long offset, long timeMillis, long bytesBefore, Payload.Trim everything) {
+    /** Blocks on the disk. */
+    Payload.Trim locate(Replica replica) throws IOException {
+        BatchInfo first = offset >= everything.startOffset()
+                ? null
+                : replica.firstBatchAfter(everything.partitionId(), offset, timeMillis, bytesBefore);
+        if (first == null || first.baseOffset() >= everything.startOffset()) {
+            return everything;
+        }
+        return new Payload.Trim(
+                everything.partitionId(),
+                Math.max(offset, first.baseOffset()),
+                first.bytesBefore(),
+                first.timeMillis());
+    }
+}

@@ -1,0 +1,271 @@
+package quire.broker;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.controller.ControlMessage;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Message;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+import quire.model.Topology;
+import quire.replication.ReplicationMessage;
+import quire.storage.Store;
+
+/**
+ * One node's journals behind the {@link Broker} interface. The methods that aren't part of that interface are for the
+ * host, which calls them on the engine thread.
+ */
+public final class Engine implements Broker {
+    private final NodeContext node;
+    private final Host host;
+    private final Journals journals;
+    private final MetadataFeed feed;
+    private final AdminCalls admin;
+    private Topology topology = Topology.EMPTY;
+    private volatile Standing standing = Standing.STARTING;
+    private Store.Space space = Store.Space.ENOUGH;
+    private boolean stopping;
+
+    public Engine(EngineConfig config, Host host, Store store) {
+        this.node = new NodeContext(config, host, store);
+        this.host = host;
+        this.journals = new Journals(node);
+        this.admin = new AdminCalls(node);
+        this.feed = new MetadataFeed(node, journals, this::onMetadata);
+        store.listen(journals);
+    }
+
+    /** @param message anything but a {@link ControlMessage.ToController} */
+    public void receive(Member from, Message message) {
+        if (from.node() != nodeId()) {
+            node.contact().heardPeer();
+        }
+        switch (message) {
+            case ReplicationMessage replication ->
+                withJournal(replication.journal(), journal -> journal.receive(from, replication));
+            case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
+            case ControlMessage.Ping ping -> onPing(from.node(), ping);
+            case ControlMessage.Offer(long clusterId, long version) -> feed.onOffer(from.node(), clusterId, version);
+            case ControlMessage.Commit(byte[] changeSet) -> feed.onCommit(from.node(), changeSet);
+            case ControlMessage.Backlog backlog -> feed.onBacklog(backlog);
+            case ControlMessage.AdminReply reply -> admin.onReply(reply);
+            case ControlMessage.Yield request -> withJournal(request.journal(), journal -> journal.onYield(request));
+            case ControlMessage.Knock(boolean answer)
+            when !answer -> node.send(from.node(), new ControlMessage.Knock(true));
+            default -> {}
+        }
+        node.turn().endSoon();
+    }
+
+    /** Something that only the host could see, such as a message for this node's controller, came from another node. */
+    public void heardPeer() {
+        node.contact().heardPeer();
+    }
+
+    /** The node with this id belongs to another cluster than this node's disk. */
+    public void onForeignNode(int id) {
+        feed.onForeignNode(id);
+    }
+
+    private void withJournal(int id, Consumer<HostedJournal> action) {
+        HostedJournal journal = journals.get(id);
+        if (journal != null) {
+            action.accept(journal);
+        }
+    }
+
+    private void onPing(int from, ControlMessage.Ping ping) {
+        if (!feed.onOffer(from, ping.clusterId(), ping.version())) {
+            return;
+        }
+        if (node.contact().onPing(from, ping.term())) {
+            admin.onNewController();
+        }
+        sendPong(from);
+    }
+
+    private void sendPong(int controller) {
+        List<ControlMessage.Load> loads = new ArrayList<>();
+        for (HostedJournal journal : journals.all()) {
+            Leadership leadership = journal.leadership();
+            if (leadership != null && leadership.costPerSecond() > 0) {
+                loads.add(new ControlMessage.Load(journal.id(), leadership.costPerSecond()));
+            }
+        }
+        node.send(controller, new ControlMessage.Pong(stopping, loads));
+    }
+
+    private void onMetadata() {
+        Topology before = topology;
+        topology = node.cluster().topology();
+        if (!topology.equals(before)) {
+            host.topologyChanged(topology);
+            if (feed.isRegistered()) {
+                journals.align(topology);
+            } else {
+                journals.leaveAll();
+            }
+            if (standing != Standing.STARTING) {
+                node.telemetry().describe(before, topology, host.elapsedNanos());
+            }
+            reviewStanding();
+        }
+        admin.answerReady();
+    }
+
+    /** Called every {@link Ticks#MILLIS} milliseconds, without making up for missed calls. */
+    public void tick() {
+        node.contact().tick();
+        feed.tick();
+        admin.tick();
+        node.catchUpBudget().tick();
+        journals.all().forEach(HostedJournal::tick);
+        node.store().tick(host.elapsedNanos() / 1_000_000);
+        node.telemetry().tick();
+        reviewStanding();
+        reviewSpace();
+        node.turn().endSoon();
+    }
+
+    private void reviewStanding() {
+        Standing now = feed.isRegistered() ? node.contact().standing() : Standing.STARTING;
+        if (now == standing) {
+            return;
+        }
+        standing = now;
+        note(
+                switch (now) {
+                    case STARTING -> "This node is no longer registered, and turns clients away until it is";
+                    case SERVING -> "This node is serving clients";
+                    case ADRIFT -> "This node hears no controller; journals with a healthy in-sync set go on";
+                    case ISOLATED -> "This node hears no other node, and turns clients away";
+                });
+        node.listeners().standingChanged(now);
+        if (now == Standing.SERVING) {
+            admin.handOutProducerIds();
+        }
+    }
+
+    private void reviewSpace() {
+        if (node.store().space() != space) {
+            space = node.store().space();
+            note(
+                    switch (space) {
+                        case ENOUGH -> "The disk has enough room again";
+                        case LOW -> "The disk is running low; add space or shorten retention";
+                        case FULL ->
+                            "The disk is full; this node takes no messages until retention or an operator frees space";
+                    });
+        }
+    }
+
+    private void note(String text) {
+        node.telemetry().note(text, host.elapsedNanos());
+    }
+
+    /** Starts passing on this node's journals, ahead of a clean stop. */
+    public void beginStop() {
+        stopping = true;
+        if (node.contact().node() != JournalRow.NOBODY) {
+            sendPong(node.contact().node());
+        }
+    }
+
+    /** Whether there is nothing left to pass on, or nobody to pass it to. */
+    public boolean hasHandedOver() {
+        NodeInfo own = topology.node(nodeId());
+        return standing != Standing.SERVING
+                || (own != null
+                        && own.liveness() != NodeInfo.Liveness.LIVE
+                        && journals.all().stream().noneMatch(HostedJournal::isWorthWaitingFor));
+    }
+
+    public BrokerStatus status() {
+        List<BrokerStatus.ReplicaStatus> replicas = journals.all().stream()
+                .map(HostedJournal::status)
+                .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
+                .toList();
+        Telemetry telemetry = node.telemetry();
+        return new BrokerStatus(
+                standing,
+                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas),
+                space,
+                replicas,
+                telemetry.counters(),
+                telemetry.busiestTenants(),
+                telemetry.events(host.elapsedNanos()));
+    }
+
+    @Override
+    public int nodeId() {
+        return node.self().node();
+    }
+
+    @Override
+    public Standing standing() {
+        return standing;
+    }
+
+    @Override
+    public ClusterState cluster() {
+        return node.cluster();
+    }
+
+    @Override
+    public int controllerId() {
+        return node.contact().node();
+    }
+
+    @Override
+    public @Nullable LedJournal led(int journal) {
+        return node.led(journal);
+    }
+
+    @Override
+    public void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
+        Write write = new Write(topic, partition, batch, expectedOffset, done, host.elapsedNanos());
+        host.engine().execute(() -> {
+            HostedJournal journal = journals.get(topic.journalOf(partition));
+            if (journal == null) {
+                node.refuse(write, Outcome.NOT_LEADER);
+            } else {
+                journal.submit(write);
+            }
+        });
+    }
+
+    @Override
+    public CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
+        return onEngine(result -> admin.call(commands, timeoutMillis, result::complete));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> sync() {
+        return onEngine(admin::sync);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> newProducerId() {
+        return onEngine(admin::newProducerId);
+    }
+
+    private <T> CompletableFuture<T> onEngine(Consumer<CompletableFuture<T>> start) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        host.engine().execute(() -> start.accept(result));
+        return result;
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        node.listeners().add(listener);
+    }
+}

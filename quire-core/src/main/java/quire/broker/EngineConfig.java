@@ -1,0 +1,20 @@
+package quire.broker;
+
+import java.util.List;
+import quire.model.Address;
+import quire.model.Member;
+
+/**
+ * @param voters the nodes that are controllers
+ * @param windowBytes how much may be appended but uncommitted, over all the journals that the node leads
+ * @param catchUpBytesPerSecond the most that the node copies from others to catch up
+ * @param maxProducers how many (producer, partition) pairs the node's replicas remember between them
+ */
+public record EngineConfig(
+        Member self,
+        Address address,
+        String rack,
+        List<Integer> voters,
+        int windowBytes,
+        long catchUpBytesPerSecond,
+        int maxProducers) {}

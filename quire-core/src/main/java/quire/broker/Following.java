@@ -1,0 +1,93 @@
+package quire.broker;
+
+import org.jspecify.annotations.Nullable;
+import quire.model.Ticks;
+import quire.partition.JournalState;
+import quire.replication.JournalClock;
+import quire.replication.JournalFollower;
+import quire.replication.ReplicationMessage;
+
+/** This node's time as a follower of one leader: streaming its tail, or copying partitions when too far behind for that. */
+final class Following {
+    private static final int ROUND_GAP_TICKS = 2 * Ticks.PER_SECOND;
+
+    private final HostedJournal journal;
+    private final NodeContext node;
+    private final JournalFollower follower;
+    private @Nullable CatchUp catchUp;
+    private int ticksSinceRound = ROUND_GAP_TICKS;
+
+    Following(HostedJournal journal, JournalClock clock, NodeContext node) {
+        this.journal = journal;
+        this.node = node;
+        this.follower = new JournalFollower(journal.row(), journal.replica(), clock, node);
+        // The leader's probe may have come before this node knew of the epoch.
+        follower.describeLog();
+    }
+
+    boolean isCopying() {
+        return catchUp != null;
+    }
+
+    void receive(ReplicationMessage message) {
+        switch (message) {
+            case ReplicationMessage.Append append -> {
+                // The leader can stream after all, and commits may be waiting for this replica.
+                if (catchUp != null
+                        && JournalFollower.holds(journal.replica(), append.position(), append.epochBefore())) {
+                    end();
+                }
+                follower.onAppend(append);
+            }
+            case ReplicationMessage.Probe _ -> follower.describeLog();
+            case ReplicationMessage.TooFarBehind(var _, var _, long start)
+            when catchUp == null && !follower.hasReached(start) -> {
+                catchUp = new CatchUp(journal, node, ticksSinceRound >= ROUND_GAP_TICKS);
+                catchUp.proceed();
+            }
+            default -> {}
+        }
+    }
+
+    void receive(CopyMessage message) {
+        if (catchUp == null) {
+            return;
+        }
+        if (message instanceof CopyMessage.State state) {
+            catchUp.onState(state);
+        } else if (message instanceof CopyMessage.SomeBatches batches) {
+            catchUp.onBatches(batches);
+        }
+        JournalState copied = catchUp.result();
+        if (copied != null) {
+            // A log that already holds that much may hold acknowledged entries after it, which must stay.
+            if (!JournalFollower.holds(journal.replica(), copied.position(), copied.epoch())) {
+                journal.install(copied);
+            }
+            end();
+            ticksSinceRound = 0;
+            follower.describeLog();
+        }
+    }
+
+    void onFlushed() {
+        follower.onFlushed();
+    }
+
+    void tick() {
+        if (catchUp != null) {
+            catchUp.tick();
+        } else if (ticksSinceRound < ROUND_GAP_TICKS) {
+            ticksSinceRound++;
+        }
+    }
+
+    /** Ends any copying. */
+    void end() {
+        if (catchUp != null) {
+            catchUp = null;
+            node.catchUpBudget().finish(journal.id());
+            journal.replica().abandonCopies();
+        }
+    }
+}

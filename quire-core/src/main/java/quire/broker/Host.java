@@ -1,0 +1,26 @@
+package quire.broker;
+
+import java.util.concurrent.Executor;
+import quire.model.Network;
+import quire.model.Topology;
+
+/** What the engine needs from the process, or the simulator, that runs it. */
+public interface Host extends Network {
+    /** The engine's one thread. Tasks run in order. */
+    Executor engine();
+
+    /** Threads that may block on the disk, for consumers' backlogs. */
+    Executor readers();
+
+    /** A thread that may block on the disk, for catching other replicas up and for retention. */
+    Executor maintenance();
+
+    /** Elapsed time from any origin. The engine never reads a wall clock. */
+    long elapsedNanos();
+
+    /** Called after each change, so that the host knows where nodes are. */
+    void topologyChanged(Topology topology);
+
+    /** The node can't safely go on. The reason is one line for the operator. */
+    void fail(String reason);
+}

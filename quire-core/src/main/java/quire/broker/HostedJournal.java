@@ -1,0 +1,309 @@
+package quire.broker;
+
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.broker.BrokerStatus.Role;
+import quire.controller.ControlMessage;
+import quire.model.Entry;
+import quire.model.JournalRequest;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.OffsetRange;
+import quire.partition.JournalState;
+import quire.partition.Sequencer;
+import quire.replication.JournalClock;
+import quire.replication.ReplicationMessage;
+import quire.storage.Replica;
+
+/** This node's replica of one journal, in whichever role the journal's row gives it. */
+final class HostedJournal {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedJournal.class);
+    private static final int REPORT_TICKS = 3;
+
+    private final NodeContext node;
+    private final Replica replica;
+    private final JournalClock clock;
+    private final Sequencer.TurnedAway turnedAway = new Sequencer.TurnedAway();
+    private final RangePuller repairs;
+    private JournalRow row;
+    private Retention retention;
+    private @Nullable Leadership leadership;
+    private @Nullable Following following;
+    private long tick;
+
+    /** Whether it is among the journals to be settled at the end of this turn. */
+    boolean stirred;
+
+    HostedJournal(JournalRow row, NodeContext node) {
+        this.node = node;
+        this.row = row;
+        this.replica = node.store().replica(row.id());
+        long lastStamp = replica.end() > replica.committedEnd()
+                ? replica.entry(replica.end() - 1).timeMillis()
+                : replica.state().timeMillis();
+        this.clock = new JournalClock(() -> node.host().elapsedNanos() / 1_000_000, lastStamp);
+        this.retention = new Retention(replica, clock, node);
+        this.repairs = new RangePuller(this, node);
+    }
+
+    int id() {
+        return row.id();
+    }
+
+    JournalRow row() {
+        return row;
+    }
+
+    Replica replica() {
+        return replica;
+    }
+
+    Retention retention() {
+        return retention;
+    }
+
+    Sequencer.TurnedAway turnedAway() {
+        return turnedAway;
+    }
+
+    @Nullable
+    Leadership leadership() {
+        return leadership;
+    }
+
+    void takeRole() {
+        if (row.isLedBy(node.self())) {
+            leadership = new Leadership(this, clock, node);
+            stepAsideIfOffDuty(leadership);
+        } else if (row.hasLeader() && row.leader() != node.self().node()) {
+            following = new Following(this, clock, node);
+        } else {
+            reportLog();
+        }
+        node.stir(this);
+    }
+
+    void onMetadata(JournalRow newRow) {
+        JournalRow before = row;
+        row = newRow;
+        if (!before.inSync().equals(row.inSync())) {
+            node.telemetry().inSyncChanges++;
+        }
+        if (row.epoch() != before.epoch()) {
+            leaveRole();
+            takeRole();
+        } else if (leadership != null) {
+            leadership.leader().onMetadata(row, node.cluster().topology());
+            stepAsideIfOffDuty(leadership);
+            node.stir(this);
+        }
+    }
+
+    void leaveRole() {
+        Leadership ended = leadership;
+        leadership = null;
+        if (ended != null) {
+            ended.end();
+        }
+        if (following != null) {
+            following.end();
+            following = null;
+        }
+    }
+
+    void submit(Write write) {
+        if (leadership == null) {
+            refuse(write, Outcome.NOT_LEADER);
+        } else {
+            leadership.submit(write);
+            node.stir(this);
+        }
+    }
+
+    void refuse(Write write, Outcome outcome) {
+        if (outcome != Outcome.OUT_OF_ORDER_SEQUENCE) {
+            turnedAway.note(write.partitionId(), write.batch());
+        }
+        node.refuse(write, outcome);
+    }
+
+    void receive(Member from, ReplicationMessage message) {
+        if (message.epoch() < row.epoch()) {
+            if (message instanceof ReplicationMessage.Append || message instanceof ReplicationMessage.Probe) {
+                node.send(from.node(), new ReplicationMessage.Deposed(id(), message.epoch()));
+            }
+        } else if (message.epoch() > row.epoch()) {
+            return;
+        } else if (message instanceof ReplicationMessage.Deposed) {
+            if (leadership != null && node.cluster().topology().isRunning(from)) {
+                leaveRole();
+            }
+        } else if (leadership != null) {
+            leadership.leader().onMessage(from, message);
+            node.stir(this);
+        } else if (following != null && row.isLedBy(from)) {
+            following.receive(message);
+        }
+    }
+
+    void receive(Member from, CopyMessage message) {
+        if (message.lossEpoch() != row.lossEpoch() || !node.cluster().topology().isRunning(from)) {
+            return;
+        }
+        switch (message) {
+            case CopyMessage.WantState _ ->
+                node.send(
+                        from.node(),
+                        new CopyMessage.State(
+                                id(), row.lossEpoch(), replica.state().encode()));
+            case CopyMessage.WantBatches request -> {
+                long position = replica.committedEnd();
+                node.host().maintenance().execute(() -> {
+                    var answer = CopySource.answer(request, replica, position);
+                    node.host().engine().execute(() -> node.send(from.node(), answer));
+                });
+            }
+            default -> {
+                if (message instanceof CopyMessage.SomeBatches batches && repairs.onBatches(batches) >= 0) {
+                    repairs.pull();
+                } else if (following != null) {
+                    following.receive(message);
+                }
+            }
+        }
+    }
+
+    void onYield(ControlMessage.Yield request) {
+        if (leadership != null && request.epoch() == row.epoch()) {
+            leadership.handOverTo(request.successor());
+            node.stir(this);
+        }
+    }
+
+    void onFlushed() {
+        if (leadership != null) {
+            leadership.leader().onFlushed();
+            node.stir(this);
+        } else if (following != null) {
+            following.onFlushed();
+        }
+    }
+
+    void onApplied(Entry entry) {
+        retention.onApplied(entry);
+        if (leadership != null) {
+            leadership.onApplied(entry);
+        }
+    }
+
+    void onDamaged(OffsetRange range) {
+        if (repairs.isDone()) {
+            LOG.warn(
+                    "Journal {} has damaged data on this disk. It won't be served, and is being copied from another replica.",
+                    id());
+        }
+        repairs.want(List.of(range), replica.committedEnd());
+        repairs.pull();
+    }
+
+    void install(JournalState state) {
+        replica.install(state);
+        clock.observe(state.timeMillis());
+        retention = new Retention(replica, clock, node);
+    }
+
+    void tick() {
+        if (leadership != null) {
+            leadership.tick();
+            stepAsideIfOffDuty(leadership);
+            node.stir(this);
+        } else if (following != null) {
+            following.tick();
+        } else if (++tick % REPORT_TICKS == 0) {
+            reportLog();
+        }
+        retention.tick(leadership);
+        if (!repairs.isDone()) {
+            repairs.tick();
+            repairs.pull();
+        }
+    }
+
+    private void reportLog() {
+        if (!row.hasLeader()) {
+            node.ask(
+                    new JournalRequest.ReportLog(id(), row.epoch(), replica.epochBefore(replica.end()), replica.end()));
+        }
+    }
+
+    private void stepAsideIfOffDuty(Leadership leading) {
+        if (!takesWork(node.self().node()) && node.hearsController() && hasSuccessor()) {
+            leading.handOverTo(JournalRow.NOBODY);
+        }
+    }
+
+    private boolean hasSuccessor() {
+        return node.cluster().topology().inSyncNodes(row).stream()
+                .anyMatch(id -> id != node.self().node() && takesWork(id));
+    }
+
+    private boolean takesWork(int id) {
+        NodeInfo info = node.cluster().topology().node(id);
+        return info != null && info.takesWork();
+    }
+
+    /** Whether this node could still make things smoother for clients by waiting before it stops. */
+    boolean isWorthWaitingFor() {
+        List<Integer> inSync = node.cluster().topology().inSyncNodes(row);
+        return row.isLedBy(node.self())
+                ? hasSuccessor()
+                : row.inSync().contains(node.self())
+                        && inSync.stream().filter(this::takesWork).count() >= JournalRow.MIN_COPIES;
+    }
+
+    boolean isShortOfCopies() {
+        return node.cluster().topology().inSyncNodes(row).size() < JournalRow.MIN_COPIES;
+    }
+
+    /** The leader first, since it is sure to have everything. */
+    List<Integer> otherRunningReplicas() {
+        return row.replicas().stream()
+                .filter(id -> {
+                    NodeInfo info = node.cluster().topology().node(id);
+                    return id != node.self().node() && info != null && info.isRunning();
+                })
+                .sorted(Comparator.comparing(id -> id != row.leader()))
+                .toList();
+    }
+
+    ReplicaStatus status() {
+        Role role;
+        if (leadership != null) {
+            role = leadership.isServing() ? Role.LEADER : Role.STARTING_LEADER;
+        } else if (following == null) {
+            role = Role.LEADERLESS;
+        } else {
+            role = row.inSync().contains(node.self())
+                    ? Role.FOLLOWER
+                    : following.isCopying() ? Role.COPYING : Role.CATCHING_UP;
+        }
+        String waitingFor = leadership != null && leadership.isStuck() && !isShortOfCopies()
+                ? "nodes " + leadership.leader().awaitedNodes() + " to flush or answer"
+                : node.cluster().topology().waitingFor(row);
+        return new ReplicaStatus(
+                id(),
+                role,
+                row.epoch(),
+                replica.committedEnd(),
+                replica.end(),
+                leadership == null ? 0 : leadership.leader().lagEntries(),
+                replica.state().partitions().size(),
+                replica.state().producers().size(),
+                waitingFor);
+    }
+}

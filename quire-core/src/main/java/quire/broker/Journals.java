@@ -1,0 +1,126 @@
+package quire.broker;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.ClusterState;
+import quire.model.Entry;
+import quire.model.JournalRow;
+import quire.model.OffsetRange;
+import quire.model.Topic;
+import quire.model.Topology;
+import quire.storage.Replica;
+import quire.storage.Store;
+
+/** The replicas on this node, kept in line with the controller's table. */
+final class Journals implements Store.Listener, ClusterState.Observer {
+    private static final Logger LOG = LoggerFactory.getLogger(Journals.class);
+
+    private final NodeContext node;
+    private final Int2ObjectOpenHashMap<HostedJournal> hosted = new Int2ObjectOpenHashMap<>();
+
+    Journals(NodeContext node) {
+        this.node = node;
+    }
+
+    @Nullable
+    HostedJournal get(int journal) {
+        return hosted.get(journal);
+    }
+
+    Collection<HostedJournal> all() {
+        return hosted.values();
+    }
+
+    /** Only for a node that is registered, whose table is then newer than its disk. */
+    void align(Topology topology) {
+        Set<Integer> onDisk = Set.copyOf(node.store().journals());
+        for (JournalRow row : topology.journals()) {
+            boolean belongsHere = row.replicas().contains(node.self().node());
+            if (onDisk.contains(row.id()) && (!belongsHere || predatesLoss(row))) {
+                drop(row.id());
+            }
+            HostedJournal journal = hosted.get(row.id());
+            if (journal != null) {
+                journal.onMetadata(row);
+            } else if (belongsHere) {
+                journal = new HostedJournal(row, node);
+                hosted.put(row.id(), journal);
+                journal.takeRole();
+            }
+        }
+    }
+
+    /** After an operator has accepted loss, only the chosen log is true. The others start again from it. */
+    private boolean predatesLoss(JournalRow row) {
+        HostedJournal journal = hosted.get(row.id());
+        if (row.lossEpoch() == 0 || (journal != null && journal.row().lossEpoch() == row.lossEpoch())) {
+            return false;
+        }
+        Replica replica = node.store().replica(row.id());
+        return !row.hasDiskOf(node.self()) && replica.epochBefore(replica.end()) < row.lossEpoch();
+    }
+
+    private void drop(int id) {
+        HostedJournal journal = hosted.remove(id);
+        if (journal != null) {
+            journal.leaveRole();
+        }
+        LOG.info("Dropping this node's replica of journal {}", id);
+        node.store().drop(id);
+    }
+
+    void leaveAll() {
+        hosted.values().forEach(HostedJournal::leaveRole);
+        hosted.clear();
+    }
+
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        if (before != null) {
+            for (int index = 0; index < before.partitionCount(); index++) {
+                HostedJournal journal = hosted.get(before.journalOf(index));
+                if (journal != null) {
+                    journal.retention().reconsider(before.partitionId(index));
+                }
+            }
+        }
+        node.listeners().topicChanged(before, after);
+    }
+
+    @Override
+    public void flushed(int id) {
+        HostedJournal journal = hosted.get(id);
+        if (journal != null) {
+            journal.onFlushed();
+        }
+        node.turn().endSoon();
+    }
+
+    @Override
+    public void applied(int id, Entry entry) {
+        HostedJournal journal = hosted.get(id);
+        if (journal != null) {
+            journal.onApplied(entry);
+        }
+    }
+
+    @Override
+    public void damaged(int id, OffsetRange range) {
+        HostedJournal journal = hosted.get(id);
+        if (journal != null) {
+            journal.onDamaged(range);
+        }
+    }
+
+    @Override
+    public void failed(IOException cause) {
+        node.host()
+                .fail("writing to the disk failed (" + cause.getMessage()
+                        + "); check the disk, then start the node again and it will catch up");
+    }
+}

@@ -1,0 +1,256 @@
+package quire.broker;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.model.CommittedBatch;
+import quire.model.Entry;
+import quire.model.JournalRow;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+import quire.model.Ticks;
+import quire.model.Topic;
+import quire.partition.Partition;
+import quire.replication.JournalClock;
+import quire.replication.JournalLeader;
+import quire.storage.BatchInfo;
+import quire.storage.Replica;
+
+/** This node's time as one journal's leader, from its election to the end of that epoch. */
+final class Leadership implements LedJournal {
+    /** Longer than it takes to drop a stalled follower, and shorter than the timeouts that we advise for clients. */
+    private static final int STUCK_TICKS = Ticks.ofMillis(2300);
+
+    private static final int HANDOVER_TICKS = Ticks.PER_SECOND;
+    private static final int READ_COST = 16 << 10;
+    private static final double LOAD_SMOOTHING = 0.02;
+
+    /** Waits for a position to be committed, or for a round to be confirmed. */
+    private record Waiter(long mark, Consumer<Outcome> done) {}
+
+    private final HostedJournal journal;
+    private final NodeContext node;
+    private final Replica replica;
+    private final int epoch;
+    private final JournalLeader leader;
+    private final WritePath writes;
+    private final long electedNanos;
+    private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> confirmations = new ArrayDeque<>();
+    private boolean serving;
+    private boolean over;
+    private long progressMark;
+    private int ticksWithoutProgress;
+    private int successor = JournalRow.NOBODY;
+    private int handoverTicksLeft;
+    private long costAtLastTick;
+    private double costPerSecond;
+
+    Leadership(HostedJournal journal, JournalClock clock, NodeContext node) {
+        this.journal = journal;
+        this.node = node;
+        this.replica = journal.replica();
+        this.epoch = journal.row().epoch();
+        this.electedNanos = node.host().elapsedNanos();
+        this.leader = new JournalLeader(journal.row(), node.cluster().topology(), replica, clock, node);
+        this.writes = new WritePath(leader, journal, node);
+    }
+
+    JournalLeader leader() {
+        return leader;
+    }
+
+    boolean isServing() {
+        return serving;
+    }
+
+    void submit(Write write) {
+        if (isStuck()) {
+            journal.refuse(write, Outcome.UNAVAILABLE);
+        } else {
+            writes.submit(write, isOpen());
+        }
+    }
+
+    /** Whether entries may be appended: the state is complete, and leadership isn't being handed over. */
+    boolean isOpen() {
+        return serving && handoverTicksLeft == 0 && !isStuck();
+    }
+
+    boolean isStuck() {
+        return ticksWithoutProgress > STUCK_TICKS;
+    }
+
+    boolean hasWaitingWrites() {
+        return writes.hasWaiting();
+    }
+
+    CompletableFuture<Outcome> appendControl(Payload payload) {
+        if (!isOpen()) {
+            return CompletableFuture.completedFuture(serving ? Outcome.UNAVAILABLE : Outcome.NOT_LEADER);
+        }
+        CompletableFuture<Outcome> result = new CompletableFuture<>();
+        controlEntries.add(new Waiter(leader.append(payload).position() + 1, result::complete));
+        node.stir(journal);
+        return result;
+    }
+
+    void onApplied(Entry entry) {
+        if (serving && entry.payload() instanceof Payload.Batch batch) {
+            writes.onApplied(entry, batch);
+            node.listeners().committed(batch.partitionId());
+        }
+    }
+
+    /** Acts on whatever has happened since the last call: answers what is done, admits what fits, sends the news. */
+    void settle() {
+        if (!serving && leader.isEstablished()) {
+            serving = true;
+            node.telemetry().tookOver(node.host().elapsedNanos() - electedNanos);
+            node.publish(journal.id(), this);
+        }
+        if (replica.committedEnd() + leader.confirmedRound() != progressMark) {
+            progressMark = replica.committedEnd() + leader.confirmedRound();
+            ticksWithoutProgress = 0;
+        }
+        if (isOpen()) {
+            writes.answerCommitted();
+            writes.admitWaiting();
+        }
+        writes.answerCommitted();
+        release(controlEntries, replica.committedEnd(), Outcome.OK);
+        release(confirmations, leader.confirmedRound(), Outcome.OK);
+        leader.sendNews();
+        // Resigning only once all is committed means that no client is left wondering about its batch.
+        if (handoverTicksLeft > 0 && serving && replica.committedEnd() == replica.end()) {
+            leader.resignTo(successor);
+        }
+    }
+
+    void handOverTo(int preferred) {
+        if (handoverTicksLeft == 0) {
+            successor = preferred;
+            handoverTicksLeft = HANDOVER_TICKS;
+        }
+    }
+
+    void tick() {
+        leader.tick();
+        handoverTicksLeft = Math.max(0, handoverTicksLeft - 1);
+        boolean owesProgress =
+                replica.committedEnd() < replica.end() || !confirmations.isEmpty() || writes.hasWaiting();
+        ticksWithoutProgress = owesProgress ? ticksWithoutProgress + 1 : 0;
+        if (isStuck()) {
+            refuseAll(Outcome.TIMED_OUT, Outcome.UNAVAILABLE);
+        }
+        costPerSecond += LOAD_SMOOTHING * ((writes.totalCost() - costAtLastTick) * Ticks.PER_SECOND - costPerSecond);
+        costAtLastTick = writes.totalCost();
+    }
+
+    long costPerSecond() {
+        return (long) costPerSecond;
+    }
+
+    void end() {
+        writes.answerCommitted();
+        over = true;
+        if (serving) {
+            serving = false;
+            node.publish(journal.id(), null);
+        }
+        refuseAll(Outcome.NOT_LEADER, Outcome.NOT_LEADER);
+    }
+
+    private void refuseAll(Outcome ifAppended, Outcome ifNot) {
+        writes.refuseAll(ifAppended, ifNot);
+        release(controlEntries, Long.MAX_VALUE, ifAppended);
+        release(confirmations, Long.MAX_VALUE, ifAppended);
+    }
+
+    private static void release(ArrayDeque<Waiter> waiters, long upToMark, Outcome outcome) {
+        while (!waiters.isEmpty() && waiters.getFirst().mark() <= upToMark) {
+            waiters.remove().done().accept(outcome);
+        }
+    }
+
+    @Override
+    public int epoch() {
+        return epoch;
+    }
+
+    @Override
+    public long startOffset(long partitionId) {
+        return replica.state().startOffset(partitionId);
+    }
+
+    @Override
+    public long nextOffset(long partitionId) {
+        return replica.state().nextOffset(partitionId);
+    }
+
+    @Override
+    public long retainedBytes(long partitionId) {
+        Partition partition = replica.state().partition(partitionId);
+        return partition == null ? 0 : partition.retainedBytes();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+        CompletableFuture<Boolean> result = new CompletableFuture<>();
+        node.host().engine().execute(() -> {
+            if (over || isStuck()) {
+                result.complete(false);
+            } else {
+                confirmations.add(
+                        new Waiter(leader.requestConfirmation(), outcome -> result.complete(outcome == Outcome.OK)));
+                node.stir(journal);
+            }
+        });
+        return result;
+    }
+
+    @Override
+    public @Nullable ByteBuffer readFresh(
+            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        return replica.readFresh(partitionId, offset, maxBytes, allocator);
+    }
+
+    @Override
+    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+        long id = topic.partitionId(partition);
+        int cost = READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retainedBytes(id));
+        return node.backlogReads()
+                .submit(
+                        topic.tenant(),
+                        cost,
+                        () -> replica.read(new OffsetRange(id, offset, nextOffset(id)), maxBytes));
+    }
+
+    @Override
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
+            Topic topic, int partition, long offset, long timestamp) {
+        return node.backlogReads()
+                .submit(
+                        topic.tenant(),
+                        READ_COST,
+                        () -> Optional.ofNullable(
+                                replica.firstBatchWithTimestamp(topic.partitionId(partition), offset, timestamp)));
+    }
+
+    @Override
+    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
+        return CompletableFuture.supplyAsync(
+                        () -> journal.retention().cutAt(topic.partitionId(partition), startOffset),
+                        node.host().engine())
+                .thenCompose(cut -> node.backlogReads().submit(topic.tenant(), READ_COST, () -> cut.locate(replica)))
+                .thenComposeAsync(
+                        trim -> appendControl(new Payload.Trims(List.of(trim))),
+                        node.host().engine())
+                .exceptionally(_ -> Outcome.UNAVAILABLE);
+    }
+}

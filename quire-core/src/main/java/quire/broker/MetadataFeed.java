@@ -1,0 +1,115 @@
+package quire.broker;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import quire.controller.ControlMessage.Backlog;
+import quire.controller.ControlMessage.Hello;
+import quire.controller.ControlMessage.Knock;
+import quire.controller.ControlMessage.Pull;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.NodeInfo;
+import quire.model.Ticks;
+
+/** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
+final class MetadataFeed {
+    private static final int HELLO_TICKS = 2;
+    private static final int PULL_PATIENCE_TICKS = Ticks.PER_SECOND;
+
+    private final NodeContext node;
+    private final ClusterState cluster;
+    private final ClusterState.Observer topics;
+    private final Runnable onAdvance;
+    private final Set<Integer> foreignVoters = new HashSet<>();
+    private long tick;
+    private long pullAgainTick;
+
+    MetadataFeed(NodeContext node, ClusterState.Observer topics, Runnable onAdvance) {
+        this.node = node;
+        this.cluster = node.cluster();
+        this.topics = topics;
+        this.onAdvance = onAdvance;
+    }
+
+    /** An incarnation is random, so metadata that names this one is newer than anything the disk may remember. */
+    boolean isRegistered() {
+        NodeInfo own = cluster.topology().node(node.self().node());
+        return own != null && own.member().equals(node.self());
+    }
+
+    void tick() {
+        if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController())) {
+            return;
+        }
+        Hello hello = new Hello(
+                node.store().clusterId(), node.config().address(), node.config().rack());
+        node.config().voters().forEach(voter -> node.send(voter, hello));
+        if (isRegistered()) {
+            cluster.topology().journals().stream()
+                    .filter(row -> row.replicas().contains(node.self().node()))
+                    .flatMap(row -> row.replicas().stream())
+                    .distinct()
+                    .forEach(peer -> node.send(peer, new Knock(false)));
+        }
+    }
+
+    /** A voter has metadata up to a version. Returns false if it belongs to another cluster. */
+    boolean onOffer(int voter, long clusterId, long version) {
+        if (node.store().clusterId() != 0 && node.store().clusterId() != clusterId) {
+            onForeignNode(voter);
+            return false;
+        }
+        if (version > cluster.version() && tick >= pullAgainTick) {
+            pullAgainTick = tick + PULL_PATIENCE_TICKS;
+            node.send(voter, new Pull(cluster.version()));
+        }
+        return true;
+    }
+
+    /** It takes most of the voters to show that this disk is the odd one out. */
+    void onForeignNode(int id) {
+        List<Integer> voters = node.config().voters();
+        if (!isRegistered()
+                && voters.contains(id)
+                && foreignVoters.add(id)
+                && 2 * foreignVoters.size() > voters.size()) {
+            node.host()
+                    .fail(
+                            "this data directory belongs to another cluster than the controllers given; use the right directory, or an empty one");
+        }
+    }
+
+    void onCommit(int from, byte[] changeSet) {
+        // Commits are pushed unasked, so one may be from another cluster's controller that knew a node at this address.
+        if (from == node.contact().node() && cluster.version() > 0) {
+            advance(new Backlog(new byte[0], List.of(changeSet)));
+        }
+    }
+
+    void onBacklog(Backlog backlog) {
+        pullAgainTick = 0;
+        advance(backlog);
+    }
+
+    private void advance(Backlog backlog) {
+        long version = cluster.version();
+        if (backlog.snapshot().length > 0) {
+            node.telemetry().metadataBytes += backlog.snapshot().length;
+            cluster.advanceTo(backlog.snapshot(), topics);
+        }
+        for (byte[] changeSet : backlog.changeSets()) {
+            node.telemetry().metadataBytes += changeSet.length;
+            if (cluster.apply(ChangeSet.decode(changeSet), topics)) {
+                node.telemetry().metadataCommits++;
+            }
+        }
+        if (cluster.version() == version) {
+            return;
+        }
+        if (node.store().clusterId() == 0) {
+            node.store().joinCluster(cluster.clusterId());
+        }
+        onAdvance.run();
+    }
+}

@@ -1,0 +1,190 @@
+package quire.broker;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quire.model.Entry;
+import quire.model.Payload;
+import quire.model.Topic;
+import quire.partition.DueQueue;
+import quire.partition.Partition;
+import quire.partition.ProducerTable;
+import quire.replication.JournalClock;
+import quire.storage.Replica;
+
+/**
+ * Decides when one journal's data and producers may go. Every replica keeps the schedule, so that a promoted follower
+ * has it ready; only the leader acts on it, by appending entries. Partitions that aren't due are never visited.
+ */
+final class Retention {
+    private static final int PARTITIONS_PER_TICK = 2000;
+    private static final long RECHECK_MILLIS = 1000;
+    private static final long PRODUCER_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long PRODUCER_EXPIRY_STEP_MILLIS = Duration.ofHours(1).toMillis();
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Replica replica;
+    private final JournalClock clock;
+    private final NodeContext node;
+    private final DueQueue schedule = new DueQueue();
+    private boolean trimming;
+    private boolean expiringProducers;
+
+    Retention(Replica replica, JournalClock clock, NodeContext node) {
+        this.replica = replica;
+        this.clock = clock;
+        this.node = node;
+        replica.state().partitions().forEach(this::reschedule);
+    }
+
+    void onApplied(Entry entry) {
+        if (entry.payload() instanceof Payload.Batch batch) {
+            reconsider(batch.partitionId());
+        }
+    }
+
+    /** The partition has grown, or its topic has changed. */
+    void reconsider(long partitionId) {
+        Partition partition = replica.state().partition(partitionId);
+        if (partition != null) {
+            partition.reconsiderTrimming();
+            reschedule(partition);
+        }
+    }
+
+    private void reschedule(Partition partition) {
+        long due = dueMillis(partition);
+        if (due != NEVER) {
+            schedule.dueBy(partition, due);
+        }
+    }
+
+    /** A little after the limit is passed, so that a busy partition is trimmed in steps and not batch by batch. */
+    private long dueMillis(Partition partition) {
+        long number = Topic.numberOf(partition.id());
+        Topic topic = node.cluster().catalog().topic(number);
+        if (topic == null) {
+            return node.cluster().catalog().isDeleted(number) ? 0 : NEVER;
+        }
+        if (partition.isEmpty()) {
+            return NEVER;
+        }
+        long limit = topic.retentionBytes();
+        if (limit >= 0 && partition.retainedBytes() - limit > limit / 16 && partition.isWorthTrimming()) {
+            return 0;
+        }
+        long age = topic.retentionMillis();
+        return age < 0 || age > NEVER / 4
+                ? NEVER
+                : partition.oldestMillis() + age + Math.max(RECHECK_MILLIS / 4, age / 32);
+    }
+
+    /** @param leadership null on a follower */
+    void tick(@Nullable Leadership leadership) {
+        // Out of touch with the controller, this node might not have heard that a topic is to be kept for longer.
+        Leadership acting = leadership != null && leadership.isOpen() && node.hearsController() ? leadership : null;
+        if (acting != null && trimming) {
+            return;
+        }
+        long now = clock.nowMillis();
+        List<Cut> cuts = new ArrayList<>();
+        List<Long> deleted = new ArrayList<>();
+        for (Partition partition : takeDue(now)) {
+            schedule.dueBy(partition, now + RECHECK_MILLIS);
+            Topic topic = node.cluster().catalog().topic(Topic.numberOf(partition.id()));
+            if (acting != null && topic == null) {
+                deleted.add(partition.id());
+            } else if (acting != null && topic != null) {
+                long oldestKept = topic.retentionMillis() < 0 ? Long.MIN_VALUE : now - topic.retentionMillis();
+                long bytesDropped = topic.retentionBytes() < 0 ? 0 : partition.bytesEver() - topic.retentionBytes();
+                cuts.add(new Cut(partition.startOffset(), oldestKept, bytesDropped, everythingOf(partition)));
+            }
+        }
+        if (acting != null) {
+            if (!deleted.isEmpty()) {
+                acting.appendControl(new Payload.DeletePartitions(deleted));
+            }
+            trim(cuts, acting);
+            expireProducers(acting, now);
+        }
+    }
+
+    private List<Partition> takeDue(long now) {
+        List<Partition> due = new ArrayList<>();
+        for (int i = 0; i < PARTITIONS_PER_TICK; i++) {
+            Partition partition = schedule.pollDue(now);
+            if (partition == null) {
+                break;
+            }
+            if (replica.state().partition(partition.id()) == partition) {
+                if (dueMillis(partition) <= now) {
+                    due.add(partition);
+                } else {
+                    reschedule(partition);
+                }
+            }
+        }
+        return due;
+    }
+
+    private void trim(List<Cut> cuts, Leadership leadership) {
+        if (cuts.isEmpty()) {
+            return;
+        }
+        trimming = true;
+        CompletableFuture.supplyAsync(() -> locate(cuts), node.host().maintenance())
+                .thenComposeAsync(
+                        trims -> trims.isEmpty()
+                                ? CompletableFuture.completedFuture(Outcome.OK)
+                                : leadership.appendControl(new Payload.Trims(trims)),
+                        node.host().engine())
+                .whenCompleteAsync((_, _) -> trimming = false, node.host().engine());
+    }
+
+    private List<Payload.Trim> locate(List<Cut> cuts) {
+        List<Payload.Trim> trims = new ArrayList<>();
+        for (Cut cut : cuts) {
+            try {
+                trims.add(cut.locate(replica));
+            } catch (IOException damaged) {
+                // The store has reported it for repair, and the partition stays due.
+            }
+        }
+        return trims;
+    }
+
+    /** For a client that deletes records. */
+    Cut cutAt(long partitionId, long offset) {
+        Partition partition = replica.state().partition(partitionId);
+        Payload.Trim everything = partition == null ? new Payload.Trim(partitionId, 0, 0, 0) : everythingOf(partition);
+        return new Cut(offset, Long.MIN_VALUE, 0, everything);
+    }
+
+    private Payload.Trim everythingOf(Partition partition) {
+        return new Payload.Trim(
+                partition.id(),
+                partition.nextOffset(),
+                partition.bytesEver(),
+                replica.state().timeMillis());
+    }
+
+    /** A forgotten producer may go on from any sequence, so the bound costs it only the recognition of a late retry. */
+    private void expireProducers(Leadership leadership, long now) {
+        if (expiringProducers) {
+            return;
+        }
+        ProducerTable producers = replica.state().producers();
+        int limit = node.maxProducersPerJournal();
+        long staleBefore = now - now % PRODUCER_EXPIRY_STEP_MILLIS - PRODUCER_LIFETIME_MILLIS;
+        long position = producers.size() > limit
+                ? producers.expiryPosition(limit - limit / 8, NEVER)
+                : producers.expiryPosition(0, staleBefore);
+        if (position > 0) {
+            expiringProducers = true;
+            leadership.appendControl(new Payload.ExpireProducers(position)).thenRun(() -> expiringProducers = false);
+        }
+    }
+}

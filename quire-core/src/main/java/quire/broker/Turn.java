@@ -1,0 +1,66 @@
+package quire.broker;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import quire.storage.Store;
+
+/**
+ * Puts off sending and flushing until the engine has seen all the input that was waiting. That is all the batching
+ * there is: an idle node adds no delay, and a busy one shares each message and each flush among many writes.
+ */
+final class Turn {
+    private final Executor engine;
+    private final Store store;
+    private final Runnable end = this::end;
+    private final ArrayDeque<HostedJournal> stirred = new ArrayDeque<>();
+    private final Set<HostedJournal> waitingForRoom = new LinkedHashSet<>();
+    private boolean endScheduled;
+
+    Turn(Executor engine, Store store) {
+        this.engine = engine;
+        this.store = store;
+    }
+
+    /** Something has happened to a journal that this node may lead. */
+    void stir(HostedJournal journal) {
+        if (!journal.stirred) {
+            journal.stirred = true;
+            stirred.add(journal);
+        }
+        endSoon();
+    }
+
+    void endSoon() {
+        if (!endScheduled) {
+            endScheduled = true;
+            engine.execute(end);
+        }
+    }
+
+    private void end() {
+        settleStirred();
+        // One journal's commit, or a flush, may have made room for another's writes.
+        if (!waitingForRoom.isEmpty()) {
+            waitingForRoom.forEach(this::stir);
+            waitingForRoom.clear();
+            settleStirred();
+        }
+        endScheduled = false;
+        store.flush();
+    }
+
+    private void settleStirred() {
+        for (HostedJournal journal = stirred.poll(); journal != null; journal = stirred.poll()) {
+            journal.stirred = false;
+            Leadership leadership = journal.leadership();
+            if (leadership != null) {
+                leadership.settle();
+                if (leadership.hasWaitingWrites()) {
+                    waitingForRoom.add(journal);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package quire.broker;
+
+import java.util.ArrayDeque;
+import quire.model.Batches;
+import quire.model.Entry;
+import quire.model.Payload;
+import quire.partition.Sequencer;
+import quire.replication.JournalLeader;
+import quire.storage.Replica;
+
+/** One leadership's writes: waiting their turn, then appended and waiting for their commit. */
+final class WritePath {
+    /** Answered once the log is committed up to {@code end}. */
+    private record Appended(Write write, long end, long baseOffset) {}
+
+    private final int epoch;
+    private final JournalLeader leader;
+    private final HostedJournal journal;
+    private final Replica replica;
+    private final NodeContext node;
+    private final Sequencer sequencer;
+    private final FairQueue<Write> waiting = new FairQueue<>();
+    private final ArrayDeque<Appended> appended = new ArrayDeque<>();
+    private int appendedCost;
+    private long totalCost;
+
+    WritePath(JournalLeader leader, HostedJournal journal, NodeContext node) {
+        this.epoch = journal.row().epoch();
+        this.leader = leader;
+        this.journal = journal;
+        this.replica = journal.replica();
+        this.node = node;
+        this.sequencer = new Sequencer(replica.state(), journal.turnedAway());
+    }
+
+    /** @param open whether the journal may be appended to now */
+    void submit(Write write, boolean open) {
+        if (open
+                && waiting.isEmpty()
+                && hasRoom()
+                && node.window().hasRoomFor(write.topic().tenant())) {
+            admit(write);
+        } else {
+            waiting.add(write.topic().tenant(), write, write.cost());
+        }
+    }
+
+    boolean hasWaiting() {
+        return !waiting.isEmpty();
+    }
+
+    void admitWaiting() {
+        Write write;
+        while (!waiting.isEmpty() && hasRoom() && (write = waiting.poll(node.window()::hasRoomFor)) != null) {
+            admit(write);
+        }
+    }
+
+    private boolean hasRoom() {
+        return appendedCost < node.window().journalShare() && !node.store().isBacklogged();
+    }
+
+    private void admit(Write write) {
+        if (node.cluster().catalog().isDeleted(write.topic().number())) {
+            journal.refuse(write, Outcome.DELETED);
+        } else if (leader.awaitsFullDisk()) {
+            // A repeat must not be told that it was never appended.
+            if (sequencer.judge(
+                            write.partitionId(), write.batch(), write.topic().isReborn())
+                    instanceof Sequencer.Repeat(long baseOffset)) {
+                await(write, baseOffset);
+            } else {
+                journal.refuse(write, Outcome.DISK_FULL);
+            }
+        } else {
+            switch (sequencer.judge(
+                    write.partitionId(), write.batch(), write.topic().isReborn())) {
+                case Sequencer.Fresh(long baseOffset) -> append(write, baseOffset);
+                case Sequencer.Repeat(long baseOffset) -> await(write, baseOffset);
+                case Sequencer.Refusal refusal ->
+                    journal.refuse(
+                            write,
+                            refusal == Sequencer.Refusal.STALE_EPOCH
+                                    ? Outcome.STALE_PRODUCER_EPOCH
+                                    : Outcome.OUT_OF_ORDER_SEQUENCE);
+            }
+        }
+    }
+
+    private void append(Write write, long baseOffset) {
+        if (write.expectedOffset() != Broker.ANY_OFFSET && write.expectedOffset() != baseOffset) {
+            journal.refuse(write, Outcome.UNEXPECTED_OFFSET);
+            return;
+        }
+        Batches.stamp(write.batch(), baseOffset, epoch);
+        Payload.Batch batch = new Payload.Batch(write.partitionId(), write.batch());
+        sequencer.appended(leader.append(batch), batch);
+        await(write, baseOffset);
+    }
+
+    /** A repeat waits like its original, which may not have committed yet. */
+    private void await(Write write, long baseOffset) {
+        node.window().take(write.topic().tenant(), write.cost());
+        appendedCost += write.cost();
+        totalCost += write.cost();
+        appended.add(new Appended(write, replica.end(), baseOffset));
+    }
+
+    void onApplied(Entry entry, Payload.Batch batch) {
+        sequencer.committed(entry, batch);
+    }
+
+    void answerCommitted() {
+        if (appended.isEmpty() || appended.getFirst().end() > replica.committedEnd()) {
+            return;
+        }
+        long nowNanos = node.host().elapsedNanos();
+        while (!appended.isEmpty() && appended.getFirst().end() <= replica.committedEnd()) {
+            Appended done = release();
+            node.telemetry().acknowledged(done.write(), nowNanos);
+            done.write()
+                    .done()
+                    .accept(new AppendResult(
+                            Outcome.OK,
+                            done.baseOffset(),
+                            replica.state().startOffset(done.write().partitionId())));
+        }
+    }
+
+    void refuseAll(Outcome ifAppended, Outcome ifNot) {
+        while (!appended.isEmpty()) {
+            journal.refuse(release().write(), ifAppended);
+        }
+        for (Write write = waiting.poll(_ -> true); write != null; write = waiting.poll(_ -> true)) {
+            journal.refuse(write, ifNot);
+        }
+    }
+
+    private Appended release() {
+        Appended first = appended.remove();
+        appendedCost -= first.write().cost();
+        node.window().release(first.write().topic().tenant(), first.write().cost());
+        return first;
+    }
+
+    /** The cost of all that it has admitted. */
+    long totalCost() {
+        return totalCost;
+    }
+}

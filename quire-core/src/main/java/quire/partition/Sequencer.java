@@ -1,0 +1,121 @@
+package quire.partition;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
+import quire.model.Entry;
+import quire.model.Payload;
+
+/**
+ * Gives batches their offsets on a leader, and recognises repeats. It lays what is appended but not yet committed over
+ * the committed state, and is thrown away when the leader steps down.
+ */
+public final class Sequencer {
+    private static final int REFUSALS_KEPT = 256;
+
+    public sealed interface Verdict {}
+
+    public record Fresh(long baseOffset) implements Verdict {}
+
+    public record Repeat(long baseOffset) implements Verdict {}
+
+    public enum Refusal implements Verdict {
+        OUT_OF_ORDER,
+        STALE_EPOCH
+    }
+
+    /**
+     * Producers whose batch this replica turned away lately. If such a producer is unknown and could start anywhere,
+     * accepting its next, pipelined batch would put the two in the wrong order. It outlives any one leadership.
+     */
+    public static final class TurnedAway {
+        private final LinkedHashMap<ProducerKey, Integer> lowestSequence = new LinkedHashMap<>();
+
+        public void note(long partitionId, byte[] batch) {
+            if (Batches.producerId(batch) >= 0) {
+                lowestSequence.merge(
+                        new ProducerKey(partitionId, Batches.producerId(batch)),
+                        Batches.baseSequence(batch),
+                        Math::min);
+                if (lowestSequence.size() > REFUSALS_KEPT) {
+                    lowestSequence.pollFirstEntry();
+                }
+            }
+        }
+
+        private boolean wouldOvertake(ProducerKey key, int sequence) {
+            Integer lowest = lowestSequence.get(key);
+            if (lowest == null || sequence <= lowest) {
+                lowestSequence.remove(key);
+                return false;
+            }
+            return true;
+        }
+    }
+
+    private final JournalState committed;
+    private final TurnedAway turnedAway;
+    private final Long2LongOpenHashMap nextOffsets = new Long2LongOpenHashMap();
+    private final Map<ProducerKey, ProducerHistory> producers = new HashMap<>();
+
+    /** Every entry of the journal must have been applied to the state by the time of the first {@link #judge}. */
+    public Sequencer(JournalState committed, TurnedAway turnedAway) {
+        this.committed = committed;
+        this.turnedAway = turnedAway;
+    }
+
+    /** @param reborn see {@link Topic#isReborn} */
+    public Verdict judge(long partitionId, byte[] batch, boolean reborn) {
+        Fresh fresh = new Fresh(Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId)));
+        long producerId = Batches.producerId(batch);
+        if (producerId < 0) {
+            return fresh;
+        }
+        ProducerKey key = new ProducerKey(partitionId, producerId);
+        ProducerHistory history = historyOf(key);
+        int sequence = Batches.baseSequence(batch);
+        if (history == null) {
+            boolean mayStartAnywhere = reborn || committed.producers().mayHaveForgotten(producerId);
+            return sequence == 0 || (mayStartAnywhere && !turnedAway.wouldOvertake(key, sequence))
+                    ? fresh
+                    : Refusal.OUT_OF_ORDER;
+        }
+        if (Batches.producerEpoch(batch) != history.epoch()) {
+            return Batches.producerEpoch(batch) < history.epoch()
+                    ? Refusal.STALE_EPOCH
+                    : sequence == 0 ? fresh : Refusal.OUT_OF_ORDER;
+        }
+        long original = history.offsetOfOriginal(batch);
+        if (original != ProducerHistory.NOT_SEEN) {
+            return new Repeat(original);
+        }
+        return sequence == history.nextSequence() ? fresh : Refusal.OUT_OF_ORDER;
+    }
+
+    public void appended(Entry entry, Payload.Batch batch) {
+        nextOffsets.put(batch.partitionId(), Batches.baseOffset(batch.bytes()) + Batches.recordCount(batch.bytes()));
+        if (Batches.producerId(batch.bytes()) >= 0) {
+            ProducerKey key = new ProducerKey(batch.partitionId(), Batches.producerId(batch.bytes()));
+            producers.put(
+                    key, ProducerHistory.after(historyOf(key), batch.bytes(), entry.position(), entry.timeMillis()));
+        }
+    }
+
+    /** Lets go of what the committed state now knows. */
+    public void committed(Entry entry, Payload.Batch batch) {
+        nextOffsets.remove(batch.partitionId(), Batches.baseOffset(batch.bytes()) + Batches.recordCount(batch.bytes()));
+        if (Batches.producerId(batch.bytes()) >= 0) {
+            producers.computeIfPresent(
+                    new ProducerKey(batch.partitionId(), Batches.producerId(batch.bytes())),
+                    (_, history) -> history.position() == entry.position() ? null : history);
+        }
+    }
+
+    private @Nullable ProducerHistory historyOf(ProducerKey key) {
+        ProducerHistory uncommitted = producers.get(key);
+        return uncommitted != null ? uncommitted : committed.producers().get(key);
+    }
+}
