@@ -27,6 +27,7 @@ import quire.node.SettingsReference;
             DemoCommand.class,
             ClusterCommand.class,
             TopicCommand.class,
+            GroupCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
             BenchCommand.class,

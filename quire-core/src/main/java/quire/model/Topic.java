@@ -12,6 +12,8 @@ public final class Topic {
     public static final long DEFAULT_RETENTION_MILLIS = Duration.ofDays(7).toMillis();
     public static final long UNLIMITED = -1;
     public static final String DEFAULT_TENANT = "default";
+    /** Holds consumer groups' state. It is a tenant of its own, so that commits never queue behind a tenant's writes. */
+    public static final String GROUPS = "__consumer_offsets";
 
     private static final int INDEX_BITS = 20;
     public static final int MAX_PARTITIONS = 1 << INDEX_BITS;
@@ -35,7 +37,7 @@ public final class Topic {
      */
     public Topic(String name, long number, long salt, boolean reborn, int[] journals, Map<String, String> settings) {
         this.name = name;
-        this.tenant = tenantOf(name);
+        this.tenant = name.equals(GROUPS) ? GROUPS : tenantOf(name);
         this.number = number;
         this.salt = salt;
         this.reborn = reborn;
