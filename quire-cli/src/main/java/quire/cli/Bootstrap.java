@@ -24,6 +24,12 @@ final class Bootstrap {
     @Nullable
     String given;
 
+    static Bootstrap of(String addresses) {
+        var bootstrap = new Bootstrap();
+        bootstrap.given = addresses;
+        return bootstrap;
+    }
+
     List<Address> addresses() {
         String list = Optional.ofNullable(given)
                 .or(() -> LocalLayout.read(Path.of(LocalLayout.DEFAULT_DIR)).map(LocalLayout::bootstrap))
@@ -31,7 +37,7 @@ final class Bootstrap {
         return Arrays.stream(list.split(",")).map(Bootstrap::parse).toList();
     }
 
-    private static Address parse(String text) {
+    static Address parse(String text) {
         Matcher parts = ADDRESS.matcher(text.strip());
         if (!parts.matches() || Integer.parseInt(parts.group(2)) > LocalLayout.HIGHEST_PORT) {
             throw new CommandFailure(CommandFailure.MISUSED, "--bootstrap takes HOST:PORT, not '" + text + "'");

@@ -1,6 +1,7 @@
 package quire.cli;
 
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quire.model.Address;
+import quire.http.ApiClient;
 import quire.node.Settings;
 
 @Command(
         name = "cluster",
         description = "Run a cluster on this machine, one process to a node.",
-        subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class})
+        subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Restart.class})
 final class ClusterCommand {
     static final class Folder {
         @Option(names = "--dir", paramLabel = "DIR", description = "The cluster's data and logs. Default: .quire.")
@@ -69,9 +70,7 @@ final class ClusterCommand {
                             node.pid(),
                             layout.log(node.id()).toString()))
                     .toList();
-            Address first = layout.address(1);
-            var started =
-                    new Started(layout.bootstrap(), "http://" + first.host() + ":" + first.httpPort() + "/", running);
+            var started = new Started(layout.bootstrap(), ApiClient.consoleOf(layout.address(1)), running);
             output.print(started, () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console());
         }
 
@@ -88,11 +87,7 @@ final class ClusterCommand {
                         "%s holds a cluster of %d nodes from port %d; delete it or choose another --dir"
                                 .formatted(folder.dir, before.nodes(), before.port()));
             }
-            LocalLayout layout = before.withNodes(count);
-            for (Map.Entry<String, String> setting : settings.entrySet()) {
-                layout = layout.set(setting.getKey(), setting.getValue());
-            }
-            return layout;
+            return before.withNodes(count).setAll(settings);
         }
     }
 
@@ -115,6 +110,54 @@ final class ClusterCommand {
             output.print(
                     Map.of("stopped", running),
                     () -> "Stopped " + running + " nodes. Their data is in " + folder.dir + ".");
+        }
+    }
+
+    @Command(
+            name = "restart",
+            description = "Restart the nodes in DIR one at a time, each once it is safe to stop, the controller last.",
+            footer = "%nExample:%n  quire cluster restart --set topics.default.partitions=5")
+    static final class Restart implements Runnable {
+        @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Change a setting on the way.")
+        Map<String, String> settings = new LinkedHashMap<>();
+
+        @Mixin
+        Folder folder;
+
+        @Mixin
+        Patience patience;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            LocalCluster cluster =
+                    LocalCluster.prepare(LocalCluster.open(folder.dir).layout().setAll(settings));
+            var api = new ClusterApi(Bootstrap.of(cluster.bootstrap()));
+            Integer controller = api.cluster().controller();
+            List<LocalNode> order = cluster.nodes().stream()
+                    .filter(LocalNode::isRunning)
+                    .sorted(Comparator.comparing(node -> Objects.equals(node.id(), controller)))
+                    .toList();
+            // Nodes that are down go first, since the others may not be safe to stop without them.
+            cluster.nodes().forEach(LocalNode::start);
+            for (LocalNode node : order) {
+                restart(node, cluster, api);
+            }
+            output.print(Map.of("restarted", order.size()), () -> "Restarted " + order.size() + " nodes.");
+        }
+
+        private void restart(LocalNode node, LocalCluster cluster, ClusterApi api) {
+            long start = System.nanoTime();
+            SafeToStopCommand.await(node.id(), api, patience);
+            if (!node.stop()) {
+                throw new CommandFailure("node " + node.id() + " had to be killed; see "
+                        + cluster.layout().log(node.id()));
+            }
+            node.start();
+            cluster.awaitReady(List.of(node), patience.timeout());
+            System.err.printf("Node %d is back after %.1f s.%n", node.id(), (System.nanoTime() - start) / 1e9);
         }
     }
 }

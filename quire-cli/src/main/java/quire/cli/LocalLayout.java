@@ -74,8 +74,12 @@ public record LocalLayout(
     }
 
     public LocalLayout set(String key, Object value) {
+        return setAll(Map.of(key, value.toString()));
+    }
+
+    public LocalLayout setAll(Map<String, String> overrides) {
         var merged = new TreeMap<>(settings);
-        merged.put(key, value.toString());
+        merged.putAll(overrides);
         return new LocalLayout(dir, nodes, controllers, port, merged, javaOptions);
     }
 

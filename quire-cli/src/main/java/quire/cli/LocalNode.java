@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
+import quire.http.ApiClient;
 
 /** The process of one node in a {@link LocalCluster}, whether this JVM started it or an earlier one did. */
 public final class LocalNode {
@@ -95,7 +96,12 @@ public final class LocalNode {
     }
 
     Optional<String> whyNotReady() {
-        return new NodeApi(layout.address(id)).whyNotReady();
+        try {
+            return new ApiClient(layout.address(id), PATIENCE)
+                    .notReady().stream().findFirst();
+        } catch (IOException e) {
+            return Optional.of("it doesn't answer on port " + layout.address(id).httpPort());
+        }
     }
 
     public long pid() {

@@ -15,6 +15,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 import quire.bench.BenchCommand;
+import quire.http.ApiException;
 import quire.node.InvalidConfigException;
 import quire.node.SettingsReference;
 
@@ -30,6 +31,13 @@ import quire.node.SettingsReference;
             GroupCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
+            StatusCommand.class,
+            HealthCommand.class,
+            SafeToStopCommand.class,
+            MaintenanceCommand.class,
+            DecommissionCommand.class,
+            JournalCommand.class,
+            ControllerCommand.class,
             BenchCommand.class,
         },
         exitCodeListHeading = "%nExit codes:%n",
@@ -109,6 +117,7 @@ public final class Quire {
                 switch (thrown) {
                     case CommandFailure failure -> failure;
                     case InvalidConfigException e -> new CommandFailure(CommandFailure.MISUSED, describe(e));
+                    case ApiException e -> new CommandFailure(e.reason());
                     case KafkaException e -> KafkaClients.explain(e);
                     case UncheckedIOException e -> new CommandFailure(describe(Objects.requireNonNull(e.getCause())));
                     case IOException e -> new CommandFailure(describe(e));

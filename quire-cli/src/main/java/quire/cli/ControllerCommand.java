@@ -1,0 +1,120 @@
+package quire.cli;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quire.http.ClusterReport;
+import quire.quorum.QuorumStatus;
+
+@Command(
+        name = "controller",
+        description = "Inspect the controller quorum.",
+        subcommands = {ControllerCommand.ListAll.class, ControllerCommand.AcceptLoss.class})
+final class ControllerCommand {
+    /** @param status null if it didn't answer */
+    record Voter(int node, String address, @Nullable QuorumStatus status) {
+        static List<Voter> of(ClusterReport cluster) {
+            return cluster.nodes().stream()
+                    .filter(ClusterReport.Node::controller)
+                    .map(node -> new Voter(
+                            node.id(),
+                            node.address(),
+                            node.report() == null ? null : node.report().quorum()))
+                    .toList();
+        }
+    }
+
+    @Command(
+            name = "list",
+            description = "Show each controller's log, and why any may not vote.",
+            footer = "%nExample:%n  quire controller list --json")
+    static final class ListAll implements Runnable {
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            List<Voter> voters = Voter.of(api.cluster());
+            output.print(voters, () -> table(voters));
+        }
+    }
+
+    @Command(
+            name = "accept-loss",
+            description =
+                    "Let controllers that wait for lost ones vote with what they have. A majority must be running.",
+            footer = "%nExample:%n  quire controller accept-loss --yes")
+    static final class AcceptLoss implements Callable<Integer> {
+        @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
+        boolean confirmed;
+
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public Integer call() throws IOException {
+            List<Voter> voters = Voter.of(api.cluster());
+            List<Voter> waiting = voters.stream()
+                    .filter(voter -> voter.status() != null && !voter.status().mayVote())
+                    .toList();
+            requireThatItWouldHelp(voters, waiting);
+            System.err.println(table(voters) + "\n");
+            System.err.println("""
+                    WARNING: if one of these disks is empty or an old copy, the cluster may forget topics and changes of
+                    leader, and with them acknowledged messages. If the absent controllers can be brought back, do that
+                    instead.""");
+            if (!confirmed) {
+                throw new CommandFailure("nothing was done; add --yes to accept the loss");
+            }
+            // It passes the decision on to the others that wait.
+            ClusterApi.of(Bootstrap.parse(waiting.getFirst().address())).acceptControllerLoss();
+            List<Integer> told = waiting.stream().map(Voter::node).toList();
+            output.print(Map.of("nodes", told, "lossAccepted", true), () -> "Controllers " + told + " may now vote.");
+            return 0;
+        }
+
+        private static void requireThatItWouldHelp(List<Voter> voters, List<Voter> waiting) {
+            long running =
+                    voters.stream().filter(voter -> voter.status() != null).count();
+            int majority = voters.size() / 2 + 1;
+            if (running < majority) {
+                throw new CommandFailure("only %d of %d controllers run; start %d, with empty disks if need be"
+                        .formatted(running, voters.size(), majority));
+            }
+            if (running - waiting.size() >= majority) {
+                throw new CommandFailure("a majority of the controllers may vote, so there is no loss to accept");
+            }
+        }
+    }
+
+    private static Table table(List<Voter> voters) {
+        var table = new Table("NODE", "ADDRESS", "ROLE", "TERM", "COMMITTED", "END", "WAITING-FOR");
+        for (Voter voter : voters) {
+            QuorumStatus status = voter.status();
+            if (status == null) {
+                table.row(voter.node(), voter.address(), "absent", "", "", "", "");
+            } else {
+                table.row(
+                        voter.node(),
+                        voter.address(),
+                        status.leaderId() == voter.node() ? "leader" : status.mayVote() ? "voter" : "waiting",
+                        status.term(),
+                        status.commitIndex() + 1,
+                        status.logEndByVoter().getOrDefault(voter.node(), 0L),
+                        status.waitingFor());
+            }
+        }
+        return table;
+    }
+}

@@ -1,0 +1,59 @@
+package quire.cli;
+
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quire.http.ClusterReport;
+import quire.model.NodeInfo.Duty;
+
+@Command(
+        name = "decommission",
+        description = {
+            "Move all of a node's replicas to other nodes, showing progress. The node may be running or lost.",
+            "The moves go on if this command is interrupted; `quire maintenance disable` calls them off."
+        },
+        footer = "%nExample:%n  quire decommission 7 && ssh node7 systemctl disable --now quire")
+final class DecommissionCommand implements Runnable {
+    @Parameters(paramLabel = "NODE")
+    int id;
+
+    @Option(names = "--no-wait", description = "Return once the moves have been ordered.")
+    boolean detach;
+
+    @Mixin
+    Patience patience;
+
+    @Mixin
+    ClusterApi api;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        ClusterReport.Node before = api.node(id);
+        api.setDuty(id, Duty.DECOMMISSION);
+        if (!detach) {
+            patience.await("node " + id + " to be drained", api::cluster, cluster -> progress(cluster, before.holds()));
+        }
+        String advice = before.controller()
+                ? "It is still one of the controllers, which have less to spare if you stop it."
+                : "Stop it, and the cluster will forget it.";
+        output.print(
+                Map.of("node", id, "drained", !detach),
+                () -> detach ? "Node " + id + " is being drained." : "Node " + id + " holds nothing now. " + advice);
+    }
+
+    private List<String> progress(ClusterReport cluster, int heldAtFirst) {
+        int held = cluster.node(id).map(ClusterReport.Node::holds).orElse(0);
+        long moving = cluster.journals().stream()
+                .filter(journal -> journal.leaving() != null && journal.leaving() == id)
+                .count();
+        return held == 0
+                ? List.of()
+                : List.of("%d of %d replicas moved, %d on the way".formatted(heldAtFirst - held, heldAtFirst, moving));
+    }
+}

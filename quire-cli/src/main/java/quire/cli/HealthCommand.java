@@ -1,0 +1,50 @@
+package quire.cli;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quire.http.ClusterReport;
+
+@Command(
+        name = "health",
+        description =
+                "Succeed if there is a controller, all nodes are ready and all journals have three copies in sync.",
+        footer = "%nExample:%n  quire health --wait --timeout 60")
+final class HealthCommand implements Callable<Integer> {
+    @Option(names = "--wait", description = "Wait until that is so.")
+    boolean waitForIt;
+
+    @Mixin
+    Patience patience;
+
+    @Mixin
+    ClusterApi api;
+
+    @Mixin
+    Output output;
+
+    record Verdict(ClusterReport.Health health, List<String> problems) {}
+
+    @Override
+    public Integer call() {
+        ClusterReport cluster = waitForIt
+                ? patience.await("the cluster to be healthy", api::cluster, ClusterReport::problems)
+                : api.cluster();
+        output.print(new Verdict(cluster.health(), cluster.problems()), () -> verdict(cluster));
+        return cluster.health() == ClusterReport.Health.HEALTHY ? 0 : CommandFailure.FAILED;
+    }
+
+    static String verdict(ClusterReport cluster) {
+        var text = new StringBuilder("%s: %,d nodes, %,d journals, %,d topics, %,d partitions"
+                .formatted(
+                        cluster.health(),
+                        cluster.nodes().size(),
+                        cluster.journals().size(),
+                        cluster.topics(),
+                        cluster.partitions()));
+        cluster.problems().forEach(problem -> text.append("\n  - ").append(problem));
+        return text.toString();
+    }
+}

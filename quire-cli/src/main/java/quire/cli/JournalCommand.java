@@ -1,0 +1,161 @@
+package quire.cli;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.http.ClusterReport;
+import quire.http.ClusterReport.Journal;
+
+@Command(
+        name = "journal",
+        description = "Inspect the replicated journals that partitions share.",
+        subcommands = {JournalCommand.ListAll.class, JournalCommand.Describe.class, JournalCommand.AcceptLoss.class})
+final class JournalCommand {
+    @Command(
+            name = "list",
+            description = "List journals.",
+            footer = "%nExample:%n  quire journal list --node 7 --unhealthy")
+    static final class ListAll implements Runnable {
+        @Option(names = "--node", paramLabel = "NODE", description = "Only those with a replica on this node.")
+        @Nullable
+        Integer node;
+
+        @Option(names = "--unhealthy", description = "Only those that wait, or lack a copy.")
+        boolean unhealthy;
+
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            List<Journal> journals = api.cluster().journals().stream()
+                    .filter(journal -> node == null || journal.replicas().contains(node))
+                    .filter(journal -> !unhealthy || journal.health() != ClusterReport.Health.HEALTHY)
+                    .toList();
+            output.print(journals, () -> table(journals));
+        }
+    }
+
+    @Command(
+            name = "describe",
+            description = "Show how far each of a journal's replicas has got.",
+            footer = "%nExample:%n  quire journal describe 12")
+    static final class Describe implements Runnable {
+        @Parameters(paramLabel = "JOURNAL")
+        int id;
+
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            Details details = Details.of(id, api.cluster());
+            output.print(details, details::forPeople);
+        }
+    }
+
+    @Command(
+            name = "accept-loss",
+            description = "Let a journal that waits for lost nodes go on with the longest log within reach.",
+            footer = "%nExample:%n  quire journal accept-loss 12 --yes")
+    static final class AcceptLoss implements Runnable {
+        @Parameters(paramLabel = "JOURNAL")
+        int id;
+
+        @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
+        boolean confirmed;
+
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        @Override
+        public void run() {
+            Details details = Details.of(id, api.cluster());
+            if (details.journal().waitingFor().isEmpty()) {
+                throw new CommandFailure("journal " + id + " takes writes, so there is no loss to accept");
+            }
+            System.err.println(details.forPeople() + "\n");
+            System.err.printf(
+                    "WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to"
+                            + " other messages.%nIf the missing nodes can be brought back with their disks, do that instead.%n",
+                    details.journal().partitions());
+            if (!confirmed) {
+                throw new CommandFailure("nothing was done; add --yes to accept the loss");
+            }
+            api.acceptJournalLoss(id);
+            output.print(Map.of("journal", id, "lossAccepted", true), () -> "Journal " + id + " may now go on.");
+        }
+    }
+
+    /** @param status null if the node didn't answer, or has no copy yet */
+    record Replica(int node, @Nullable ReplicaStatus status) {}
+
+    record Details(Journal journal, List<Replica> replicas) {
+        static Details of(int id, ClusterReport cluster) {
+            Journal journal = cluster.journals().stream()
+                    .filter(each -> each.id() == id)
+                    .findFirst()
+                    .orElseThrow(() -> new CommandFailure("there is no journal " + id + "; see `quire journal list`"));
+            List<Replica> replicas = journal.replicas().stream()
+                    .map(node -> new Replica(
+                            node,
+                            cluster.node(node)
+                                    .map(ClusterReport.Node::report)
+                                    .flatMap(report -> report.replica(id))
+                                    .orElse(null)))
+                    .toList();
+            return new Details(journal, replicas);
+        }
+
+        String forPeople() {
+            var table = new Table("NODE", "ROLE", "EPOCH", "COMMITTED", "END", "PRODUCERS");
+            for (Replica replica : replicas) {
+                ReplicaStatus status = replica.status();
+                if (status == null) {
+                    table.row(replica.node(), "absent", "", "", "", "");
+                } else {
+                    table.row(
+                            replica.node(),
+                            StatusCommand.word(status.role()),
+                            status.epoch(),
+                            status.committedEnd(),
+                            status.end(),
+                            status.producers());
+                }
+            }
+            return table(List.of(journal)) + "\n\n" + table;
+        }
+    }
+
+    private static Table table(List<Journal> journals) {
+        var table = new Table("JOURNAL", "HEALTH", "EPOCH", "LEADER", "REPLICAS", "IN-SYNC", "PARTITIONS", "NOTE");
+        for (Journal journal : journals) {
+            boolean moving = journal.waitingFor().isEmpty() && journal.leaving() != null;
+            table.row(
+                    journal.id(),
+                    StatusCommand.word(journal.health()),
+                    journal.epoch(),
+                    Objects.toString(journal.leader(), "none"),
+                    journal.replicas(),
+                    journal.inSync(),
+                    journal.partitions(),
+                    moving ? "moving off node " + journal.leaving() : journal.waitingFor());
+        }
+        return table;
+    }
+}

@@ -1,0 +1,82 @@
+package quire.cli;
+
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quire.http.ClusterReport;
+import quire.model.NodeInfo.Duty;
+
+@Command(
+        name = "maintenance",
+        description = "Take a node out of service for a while. It keeps its data.",
+        subcommands = {MaintenanceCommand.Enable.class, MaintenanceCommand.Disable.class})
+final class MaintenanceCommand {
+    abstract static class Verb implements Runnable {
+        @Parameters(paramLabel = "NODE")
+        int id;
+
+        @Option(names = "--wait", description = "Return only once it has taken full effect.")
+        boolean waitForIt;
+
+        @Mixin
+        Patience patience;
+
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        void print(Duty duty, String forPeople) {
+            output.print(Map.of("node", id, "duty", duty), () -> "Node " + id + " " + forPeople + ".");
+        }
+    }
+
+    @Command(
+            name = "enable",
+            description = "Have a node pass on its journals and leave their in-sync sets, until `disable`.",
+            footer = "%nExample:%n  quire maintenance enable 7 --wait")
+    static final class Enable extends Verb {
+        @Override
+        public void run() {
+            api.setDuty(id, Duty.MAINTENANCE);
+            if (waitForIt) {
+                patience.await("node " + id + " to hand over", () -> api.node(id), Enable::duties);
+                SafeToStopCommand.await(id, api, patience);
+            }
+            print(Duty.MAINTENANCE, waitForIt ? "is in maintenance, and safe to stop" : "is entering maintenance");
+        }
+
+        private static List<String> duties(ClusterReport.Node node) {
+            return node.leads() + node.inSync() == 0
+                    ? List.of()
+                    : List.of("it leads " + node.leads() + " journals, and " + node.inSync()
+                            + " still count on its copy");
+        }
+    }
+
+    @Command(
+            name = "disable",
+            description = "Return a node to service. Also calls off its decommissioning.",
+            footer = "%nExample:%n  quire maintenance disable 7 --wait")
+    static final class Disable extends Verb {
+        @Override
+        public void run() {
+            api.setDuty(id, Duty.NORMAL);
+            if (waitForIt) {
+                patience.await("node " + id + " to catch up", () -> api.node(id), Disable::arrears);
+            }
+            print(Duty.NORMAL, waitForIt ? "is back in service" : "is returning to service");
+        }
+
+        private static List<String> arrears(ClusterReport.Node node) {
+            return node.state() == ClusterReport.NodeState.READY && node.inSync() == node.holds()
+                    ? List.of()
+                    : List.of("it is %s, and in sync on %d of %d journals"
+                            .formatted(StatusCommand.word(node.state()), node.inSync(), node.holds()));
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package quire.cli;
+
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quire.http.StopCheck;
+
+@Command(
+        name = "safe-to-stop",
+        description = "Succeed if all journals and the controllers can do without a node; else say what is in the way.",
+        footer = "%nExample:%n  quire safe-to-stop 7 --wait && ssh node7 systemctl restart quire")
+final class SafeToStopCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "NODE")
+    int node;
+
+    @Option(names = "--wait", description = "Wait until that is so.")
+    boolean waitForIt;
+
+    @Mixin
+    Patience patience;
+
+    @Mixin
+    ClusterApi api;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public Integer call() {
+        StopCheck check = waitForIt ? await(node, api, patience) : api.safeToStop(node);
+        output.print(
+                check,
+                () -> "Node " + node
+                        + (check.safe()
+                                ? " is safe to stop."
+                                : " is not safe to stop:\n  - " + String.join("\n  - ", check.reasons())));
+        return check.safe() ? 0 : CommandFailure.FAILED;
+    }
+
+    static StopCheck await(int node, ClusterApi api, Patience patience) {
+        return patience.await("node " + node + " to be safe to stop", () -> api.safeToStop(node), StopCheck::reasons);
+    }
+}

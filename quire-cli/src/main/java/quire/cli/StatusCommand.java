@@ -1,0 +1,68 @@
+package quire.cli;
+
+import java.util.Locale;
+import java.util.Objects;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import quire.http.ClusterReport;
+import quire.http.NodeReport;
+import quire.model.NodeInfo;
+
+@Command(
+        name = "status",
+        description = "Show the nodes, and for whom and why anything waits. Needs no controller.",
+        footer = """
+
+                Examples:
+                  quire status
+                  quire status --json | jq '.nodes[] | {id, state}'""")
+final class StatusCommand implements Runnable {
+    @Mixin
+    ClusterApi api;
+
+    @Mixin
+    Output output;
+
+    @Override
+    public void run() {
+        ClusterReport cluster = api.cluster();
+        output.print(cluster, () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster));
+    }
+
+    private static Table nodes(ClusterReport cluster) {
+        var table = new Table("NODE", "ADDRESS", "RACK", "STATE", "CONTROLLER", "LEADS", "IN-SYNC", "DATA", "FREE");
+        for (ClusterReport.Node node : cluster.nodes()) {
+            NodeReport report = node.report();
+            table.row(
+                    node.id(),
+                    node.address(),
+                    node.rack(),
+                    word(node.state()) + (node.duty() == NodeInfo.Duty.NORMAL ? "" : "," + word(node.duty())),
+                    controllerRole(node, cluster),
+                    node.leads(),
+                    node.inSync() + "/" + node.holds(),
+                    report == null ? "" : size(report.storage().usedBytes()),
+                    report == null ? "" : size(report.storage().freeBytes()));
+        }
+        return table;
+    }
+
+    private static String controllerRole(ClusterReport.Node node, ClusterReport cluster) {
+        NodeReport report = node.report();
+        if (report == null || report.quorum() == null) {
+            return node.controller() ? "absent" : "";
+        }
+        if (Objects.equals(cluster.controller(), node.id())) {
+            return "leader";
+        }
+        return report.quorum().mayVote() ? "voter" : "waiting";
+    }
+
+    static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    private static String size(long bytes) {
+        return bytes < 1L << 30 ? (bytes >> 20) + "MiB" : String.format(Locale.ROOT, "%.1fGiB", bytes / 0x1p30);
+    }
+}

@@ -1,0 +1,92 @@
+package quire.http;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import quire.model.Address;
+import quire.model.NodeInfo;
+
+/**
+ * Asks one node's HTTP port. Calls block, and throw {@link IOException} if the node doesn't answer and {@link
+ * ApiException} if it refuses. It uses the JDK's older HTTP client, which starts sooner and keeps no threads.
+ */
+public final class ApiClient {
+    private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+    private final Address node;
+    private final int timeoutMillis;
+
+    /** @param node its client port, as it advertises it */
+    public ApiClient(Address node, Duration timeout) {
+        this.node = node;
+        this.timeoutMillis = (int) timeout.toMillis();
+    }
+
+    public static String consoleOf(Address node) {
+        boolean bareIpv6 = node.host().contains(":") && !node.host().startsWith("[");
+        return "http://" + (bareIpv6 ? "[" + node.host() + "]" : node.host()) + ":" + node.httpPort() + "/";
+    }
+
+    /** The reasons; empty if the node is ready. */
+    public List<String> notReady() throws IOException {
+        try {
+            call("GET", "health/ready");
+            return List.of();
+        } catch (ApiException e) {
+            return List.of(e.reason().split("\n"));
+        }
+    }
+
+    public NodeReport node() throws IOException {
+        return Json.read(call("GET", "api/node"), NodeReport.class);
+    }
+
+    public ClusterReport cluster() throws IOException {
+        return Json.read(call("GET", "api/cluster"), ClusterReport.class);
+    }
+
+    public StopCheck safeToStop(int id) throws IOException {
+        return Json.read(call("GET", "api/safe-to-stop?node=" + id), StopCheck.class);
+    }
+
+    public void setDuty(int id, NodeInfo.Duty duty) throws IOException {
+        call("POST", "api/duty?node=" + id + "&duty=" + duty);
+    }
+
+    public void acceptJournalLoss(int journal) throws IOException {
+        call("POST", "api/journal/accept-loss?journal=" + journal);
+    }
+
+    /** This very node must be a controller that waits to vote. */
+    public void acceptControllerLoss() throws IOException {
+        call("POST", "api/controller/accept-loss");
+    }
+
+    private byte[] call(String method, String path) throws IOException {
+        var connection =
+                (HttpURLConnection) URI.create(consoleOf(node) + path).toURL().openConnection(Proxy.NO_PROXY);
+        try {
+            connection.setConnectTimeout(Math.min(timeoutMillis, CONNECT_TIMEOUT_MILLIS));
+            connection.setReadTimeout(timeoutMillis);
+            connection.setRequestMethod(method);
+            connection.setRequestProperty("Content-Type", Json.TYPE);
+            int status = connection.getResponseCode();
+            if (status == Response.OK) {
+                return connection.getInputStream().readAllBytes();
+            }
+            InputStream reason = connection.getErrorStream();
+            throw new ApiException(
+                    status,
+                    reason == null
+                            ? "HTTP " + status
+                            : new String(reason.readAllBytes(), StandardCharsets.UTF_8).strip());
+        } finally {
+            connection.disconnect();
+        }
+    }
+}

@@ -1,0 +1,26 @@
+package quire.http;
+
+/** A refused request, on either side of the connection. Its reason travels as the body, in plain text. */
+public final class ApiException extends RuntimeException {
+    static final int BAD_REQUEST = 400;
+    static final int NOT_FOUND = 404;
+    static final int CONFLICT = 409;
+    static final int UNAVAILABLE = 503;
+
+    private final int status;
+    private final String reason;
+
+    ApiException(int status, String reason) {
+        super(reason);
+        this.status = status;
+        this.reason = reason;
+    }
+
+    int status() {
+        return status;
+    }
+
+    public String reason() {
+        return reason;
+    }
+}

@@ -1,0 +1,77 @@
+package quire.http;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import quire.model.NodeInfo;
+
+/**
+ * The whole cluster, as one node found it just now: {@code /api/cluster}. Its size follows the number of journals.
+ *
+ * @param problems the gravest first, each saying who waits for whom; empty if the cluster is healthy
+ * @param controller the node that leads the controller quorum, if any does
+ */
+public record ClusterReport(
+        Health health,
+        List<String> problems,
+        int askedNode,
+        @Nullable Integer controller,
+        int topics,
+        int partitions,
+        List<Node> nodes,
+        List<Journal> journals) {
+
+    public enum Health {
+        HEALTHY,
+        /** Everything works, but with less to spare. */
+        DEGRADED,
+        /** Some writes are refused, or no controller is there to mend the next failure. */
+        UNAVAILABLE
+    }
+
+    public enum NodeState {
+        READY,
+        NOT_READY,
+        STOPPING,
+        /** It doesn't answer, though the controller last had it running. */
+        SILENT,
+        DOWN
+    }
+
+    /**
+     * @param leads journals
+     * @param holds journals of which it is a replica
+     * @param inSync those on which it is in sync
+     * @param report null if it didn't answer
+     */
+    public record Node(
+            int id,
+            String address,
+            String rack,
+            NodeState state,
+            NodeInfo.Duty duty,
+            boolean controller,
+            int leads,
+            int holds,
+            int inSync,
+            @Nullable NodeReport report) {}
+
+    /**
+     * @param leaving the replica that is being replaced, if one is
+     * @param waitingFor why it takes no writes; empty if it takes them
+     */
+    public record Journal(
+            int id,
+            Health health,
+            int epoch,
+            @Nullable Integer leader,
+            List<Integer> replicas,
+            List<Integer> inSync,
+            @Nullable Integer leaving,
+            int partitions,
+            String waitingFor) {}
+
+    public Optional<Node> node(int id) {
+        return nodes.stream().filter(node -> node.id() == id).findFirst();
+    }
+}

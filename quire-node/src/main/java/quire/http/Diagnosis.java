@@ -1,0 +1,201 @@
+package quire.http;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.broker.Standing;
+import quire.http.ClusterReport.Health;
+import quire.http.ClusterReport.Journal;
+import quire.http.ClusterReport.Node;
+import quire.http.ClusterReport.NodeState;
+import quire.model.Catalog;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.storage.Store;
+
+/** Works out from a {@link Survey} what is wrong, and who waits for whom. */
+final class Diagnosis {
+    private final Survey survey;
+    private final List<String> grave = new ArrayList<>();
+    private final List<String> lesser = new ArrayList<>();
+
+    private Diagnosis(Survey survey) {
+        this.survey = survey;
+    }
+
+    static ClusterReport of(Survey survey, Catalog catalog, int askedNode) {
+        return new Diagnosis(survey).report(catalog, askedNode);
+    }
+
+    private ClusterReport report(Catalog catalog, int askedNode) {
+        List<Journal> journals = survey.topology().journals().stream()
+                .map(row -> journal(row, catalog.partitionsIn(row.id())))
+                .toList();
+        var ids = new TreeSet<>(survey.addresses().keySet());
+        ids.add(askedNode);
+        List<Node> nodes = ids.stream().map(id -> node(id, journals)).toList();
+        Integer controller = controller();
+        if (controller == null) {
+            grave.add(whyNoController());
+        }
+        checkWrites(journals);
+        nodes.forEach(this::checkNode);
+        checkCopies(journals);
+        return new ClusterReport(
+                !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
+                Stream.concat(grave.stream(), lesser.stream()).toList(),
+                askedNode,
+                controller,
+                catalog.topics().size(),
+                catalog.partitionCount(),
+                nodes,
+                journals);
+    }
+
+    private Journal journal(JournalRow row, int partitions) {
+        List<Integer> inSync = survey.inSync(row);
+        String waitingFor = whyNoWrites(row, inSync);
+        return new Journal(
+                row.id(),
+                !waitingFor.isEmpty()
+                        ? Health.UNAVAILABLE
+                        : inSync.size() < JournalRow.COPIES ? Health.DEGRADED : Health.HEALTHY,
+                row.epoch(),
+                row.hasLeader() ? row.leader() : null,
+                row.replicas(),
+                inSync,
+                row.leaving() == JournalRow.NOBODY ? null : row.leaving(),
+                partitions,
+                waitingFor);
+    }
+
+    private String whyNoWrites(JournalRow row, List<Integer> inSync) {
+        boolean leaderAtWork = inSync.contains(row.leader());
+        if (row.hasLeader() && !leaderAtWork) {
+            return "leader " + row.leader() + " is gone, and no other has been elected";
+        }
+        Optional<String> ownAccount = (leaderAtWork ? Stream.of(row.leader()) : row.replicas().stream())
+                .flatMap(id -> Stream.ofNullable(survey.reports().get(id)))
+                .flatMap(report -> report.replica(row.id()).stream())
+                .map(ReplicaStatus::waitingFor)
+                .filter(reason -> !reason.isEmpty())
+                .findFirst();
+        if (ownAccount.isPresent() || (leaderAtWork && inSync.size() >= JournalRow.MIN_COPIES)) {
+            return ownAccount.orElse("");
+        }
+        List<Integer> missing = row.replicas().stream()
+                .filter(id -> !inSync.contains(id))
+                .sorted()
+                .toList();
+        return (leaderAtWork ? "no second copy" : "no leader")
+                + (missing.isEmpty() ? "" : "; waiting for " + Phrases.of("node", missing));
+    }
+
+    private Node node(int id, List<Journal> journals) {
+        NodeInfo known = survey.topology().node(id);
+        NodeReport report = survey.reports().get(id);
+        return new Node(
+                id,
+                Objects.toString(survey.addresses().get(id), ""),
+                known == null ? "" : known.rack(),
+                stateOf(known, report),
+                known == null ? NodeInfo.Duty.NORMAL : known.duty(),
+                survey.controllers().contains(id),
+                (int) journals.stream()
+                        .filter(j -> Objects.equals(j.leader(), id))
+                        .count(),
+                (int) journals.stream().filter(j -> j.replicas().contains(id)).count(),
+                (int) journals.stream().filter(j -> j.inSync().contains(id)).count(),
+                report);
+    }
+
+    private static NodeState stateOf(@Nullable NodeInfo known, @Nullable NodeReport report) {
+        if (report == null) {
+            return known != null && known.isRunning() ? NodeState.SILENT : NodeState.DOWN;
+        }
+        if (known != null && known.liveness() == NodeInfo.Liveness.STOPPING) {
+            return NodeState.STOPPING;
+        }
+        return report.notReady().isEmpty() ? NodeState.READY : NodeState.NOT_READY;
+    }
+
+    /** A deposed leader may not know it yet, so the latest term wins. */
+    private @Nullable Integer controller() {
+        return survey.reports().values().stream()
+                .filter(NodeReport::leadsQuorum)
+                .max(Comparator.comparingLong(
+                        report -> Objects.requireNonNull(report.quorum()).term()))
+                .map(NodeReport::id)
+                .orElse(null);
+    }
+
+    private String whyNoController() {
+        List<Integer> voters = survey.voters();
+        List<Integer> others =
+                survey.controllers().stream().filter(id -> !voters.contains(id)).toList();
+        return "there is no controller, so nothing can fail over and no topic can be created: "
+                + (voters.size() >= survey.majority()
+                        ? Phrases.of("node", voters) + " may vote, but have elected nobody yet"
+                        : "%d of %d may vote and %d must; waiting for %s"
+                                .formatted(
+                                        voters.size(),
+                                        survey.controllers().size(),
+                                        survey.majority(),
+                                        Phrases.of("node", others)));
+    }
+
+    private void checkWrites(List<Journal> journals) {
+        journals.stream()
+                .filter(journal -> journal.health() == Health.UNAVAILABLE)
+                .collect(Collectors.groupingBy(Journal::waitingFor, LinkedHashMap::new, Collectors.toList()))
+                .forEach((reason, stalled) -> grave.add("no writes to " + named(stalled) + ": " + reason));
+    }
+
+    private void checkCopies(List<Journal> journals) {
+        List<Journal> thin = journals.stream()
+                .filter(journal -> journal.health() == Health.DEGRADED)
+                .toList();
+        if (!thin.isEmpty()) {
+            lesser.add("only two copies of " + named(thin) + " are in sync");
+        }
+    }
+
+    private static String named(List<Journal> journals) {
+        int partitions = journals.stream().mapToInt(Journal::partitions).sum();
+        return Phrases.of("journal", journals.stream().map(Journal::id).toList()) + " (" + partitions
+                + (partitions == 1 ? " partition)" : " partitions)");
+    }
+
+    private void checkNode(Node node) {
+        String name = "node " + node.id();
+        NodeReport report = node.report();
+        if (report == null) {
+            boolean retired = node.duty() == NodeInfo.Duty.DECOMMISSION && node.holds() == 0 && !node.controller();
+            if (!retired) {
+                lesser.add(name + (node.state() == NodeState.DOWN ? " is down" : " doesn't answer"));
+            }
+            return;
+        }
+        if (node.state() == NodeState.STOPPING) {
+            lesser.add(name + " is stopping");
+        } else if (node.duty() == NodeInfo.Duty.MAINTENANCE) {
+            lesser.add(name + " is in maintenance");
+        } else if (node.state() == NodeState.NOT_READY) {
+            lesser.add(name + " isn't ready: " + Phrases.first(2, report.notReady(), "; "));
+        } else if (report.engine().standing() == Standing.ADRIFT) {
+            lesser.add(name + " hears no controller");
+        }
+        if (report.engine().space() != Store.Space.ENOUGH) {
+            lesser.add("%s is short of disk space: %d MiB free"
+                    .formatted(name, report.storage().freeBytes() >> 20));
+        }
+    }
+}

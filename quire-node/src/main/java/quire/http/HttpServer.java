@@ -1,0 +1,72 @@
+package quire.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+
+/** Listens on a node's HTTP port, with one thread. */
+public final class HttpServer implements AutoCloseable {
+    private static final int IDLE_SECONDS = 60;
+
+    /** No request has a body, so this only has to let a careless client's through. */
+    private static final int MAX_BODY_BYTES = 1024;
+
+    private final EventLoopGroup loop;
+    private final int port;
+
+    private HttpServer(EventLoopGroup loop, int port) {
+        this.loop = loop;
+        this.port = port;
+    }
+
+    /** @throws IOException with a one-line message, if the port can't be had */
+    public static HttpServer start(String bindHost, int port, NodeView node) throws IOException {
+        var routes = new Routes(node);
+        var loop = new MultiThreadIoEventLoopGroup(
+                1, Thread.ofPlatform().name("http").daemon().factory(), NioIoHandler.newFactory());
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        channel.pipeline()
+                                .addLast(new ReadTimeoutHandler(IDLE_SECONDS))
+                                .addLast(new HttpServerCodec())
+                                .addLast(new HttpObjectAggregator(MAX_BODY_BYTES))
+                                .addLast(new Exchange(routes));
+                    }
+                })
+                .bind(bindHost, port)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+            throw new IOException(
+                    "can't listen for HTTP on " + bindHost + ":" + port + ": "
+                            + bound.cause().getMessage(),
+                    bound.cause());
+        }
+        return new HttpServer(loop, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+    }
+
+    /** The one that the system chose, if 0 was asked for. */
+    public int port() {
+        return port;
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+    }
+}

@@ -1,0 +1,162 @@
+package quire.http;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+
+/**
+ * The console's search. Offsets and groups are spread over the nodes, so it asks for them as any client would, with a
+ * Kafka client that lasts for one request. Calls block, and every answer is bounded.
+ */
+final class Lookup {
+    private static final int MATCHES_SHOWN = 20;
+    private static final int PARTITIONS_SHOWN = 200;
+    private static final int TIMEOUT_MILLIS = 3_000;
+
+    record Matches(List<String> topics, List<String> groups) {}
+
+    record TopicReport(String name, int partitionCount, Map<String, String> settings, List<Partition> partitions) {}
+
+    /** An offset is null if no leader gave it in time. */
+    record Partition(
+            int partition,
+            int journal,
+            int leader,
+            @Nullable Long startOffset,
+            @Nullable Long nextOffset) {}
+
+    record GroupReport(String name, int partitionCount, List<Position> positions) {}
+
+    record Position(
+            String topic,
+            int partition,
+            long committedOffset,
+            @Nullable Long nextOffset) {}
+
+    private final ClusterState cluster;
+
+    Lookup(NodeView node) {
+        this.cluster = node.broker().cluster();
+    }
+
+    /** Names begin with their tenant, so this finds a tenant's topics and groups too. */
+    Matches search(String text) {
+        Collection<GroupListing> groups =
+                withAdmin(admin -> answer(admin.listGroups().valid()).orElse(List.of()));
+        return new Matches(
+                best(cluster.catalog().topics().stream().map(Topic::name), text),
+                best(groups.stream().map(GroupListing::groupId), text));
+    }
+
+    private static List<String> best(Stream<String> names, String text) {
+        return names.filter(name -> name.contains(text))
+                .sorted(Comparator.comparingInt((String name) -> name.indexOf(text))
+                        .thenComparing(name -> name))
+                .limit(MATCHES_SHOWN)
+                .toList();
+    }
+
+    TopicReport topic(String name) {
+        Topic topic = cluster.catalog().topic(name);
+        if (topic == null) {
+            throw new ApiException(ApiException.NOT_FOUND, "there is no topic " + name);
+        }
+        List<TopicPartition> shown = IntStream.range(0, Math.min(topic.partitionCount(), PARTITIONS_SHOWN))
+                .mapToObj(index -> new TopicPartition(name, index))
+                .toList();
+        return withAdmin(admin -> {
+            Map<TopicPartition, Long> starts = offsets(admin, shown, OffsetSpec.earliest());
+            Map<TopicPartition, Long> ends = offsets(admin, shown, OffsetSpec.latest());
+            var partitions = new ArrayList<Partition>();
+            for (TopicPartition each : shown) {
+                JournalRow row = cluster.topology().journal(topic.journalOf(each.partition()));
+                partitions.add(
+                        new Partition(each.partition(), row.id(), row.leader(), starts.get(each), ends.get(each)));
+            }
+            return new TopicReport(name, topic.partitionCount(), topic.settings(), partitions);
+        });
+    }
+
+    GroupReport group(String name) {
+        return withAdmin(admin -> {
+            Map<TopicPartition, OffsetAndMetadata> committed = answer(
+                            admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata())
+                    .orElseThrow(
+                            () -> new ApiException(ApiException.UNAVAILABLE, "the group's coordinator didn't answer"));
+            List<TopicPartition> shown = committed.keySet().stream()
+                    .filter(each -> committed.get(each) != null)
+                    .sorted(Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition))
+                    .limit(PARTITIONS_SHOWN)
+                    .toList();
+            Map<TopicPartition, Long> ends = offsets(admin, shown, OffsetSpec.latest());
+            List<Position> positions = shown.stream()
+                    .map(each -> new Position(
+                            each.topic(), each.partition(), committed.get(each).offset(), ends.get(each)))
+                    .toList();
+            return new GroupReport(name, committed.size(), positions);
+        });
+    }
+
+    private static Map<TopicPartition, Long> offsets(Admin admin, List<TopicPartition> partitions, OffsetSpec which) {
+        ListOffsetsResult result =
+                admin.listOffsets(partitions.stream().collect(Collectors.toMap(each -> each, _ -> which)));
+        var offsets = new HashMap<TopicPartition, Long>();
+        for (TopicPartition each : partitions) {
+            answer(result.partitionResult(each)).ifPresent(found -> offsets.put(each, found.offset()));
+        }
+        return offsets;
+    }
+
+    private <T> T withAdmin(Function<Admin, T> work) {
+        List<String> nodes = cluster.topology().nodes().values().stream()
+                .filter(NodeInfo::isRunning)
+                .map(node -> node.address().toString())
+                .toList();
+        if (nodes.isEmpty()) {
+            throw new ApiException(ApiException.UNAVAILABLE, "this node hasn't heard from a controller yet");
+        }
+        Admin admin = Admin.create(Map.of(
+                "bootstrap.servers", nodes,
+                "request.timeout.ms", TIMEOUT_MILLIS,
+                "default.api.timeout.ms", TIMEOUT_MILLIS,
+                "metric.reporters", ""));
+        try {
+            return work.apply(admin);
+        } finally {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private static <T> Optional<T> answer(Future<T> request) {
+        try {
+            return Optional.of(request.get());
+        } catch (ExecutionException e) {
+            return Optional.empty();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return Optional.empty();
+        }
+    }
+}

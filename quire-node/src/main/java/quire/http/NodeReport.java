@@ -1,0 +1,69 @@
+package quire.http;
+
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus;
+import quire.broker.Standing;
+import quire.quorum.QuorumStatus;
+import quire.storage.StoreStats;
+
+/**
+ * What one node says of itself: {@code /api/node}.
+ *
+ * @param notReady empty if the node is ready
+ * @param quorum null unless the node is a controller
+ */
+public record NodeReport(
+        int id,
+        long uptimeMillis,
+        List<String> notReady,
+        BrokerStatus engine,
+        @Nullable QuorumStatus quorum,
+        StoreStats storage) {
+    private static final int STUCK_AFTER_SECONDS = 5;
+
+    /** Fails with an {@link ApiException} if the engine thread is stuck. */
+    static CompletableFuture<NodeReport> of(NodeView node) {
+        return node.status()
+                .copy()
+                .orTimeout(STUCK_AFTER_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(_ -> {
+                    throw new ApiException(ApiException.UNAVAILABLE, "the node's engine doesn't respond");
+                })
+                .thenApply(engine -> of(node, engine));
+    }
+
+    private static NodeReport of(NodeView node, BrokerStatus engine) {
+        QuorumStatus quorum = node.quorum().orElse(null);
+        var reasons = new ArrayList<String>();
+        if (quorum != null && !quorum.mayVote()) {
+            reasons.add("may not vote yet: " + quorum.waitingFor());
+        }
+        reasons.addAll(engine.notReady());
+        if (reasons.isEmpty() && !engine.standing().admitsClients()) {
+            reasons.add(
+                    engine.standing() == Standing.STARTING ? "hasn't heard from a controller" : "hears no other node");
+        }
+        long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
+        return new NodeReport(node.broker().nodeId(), uptime, reasons, engine, quorum, node.storage());
+    }
+
+    boolean mayVote() {
+        return quorum != null && quorum.mayVote();
+    }
+
+    boolean leadsQuorum() {
+        return quorum != null && quorum.leaderId() == id;
+    }
+
+    public Optional<BrokerStatus.ReplicaStatus> replica(int journal) {
+        return engine.replicas().stream()
+                .filter(replica -> replica.journal() == journal)
+                .findFirst();
+    }
+}

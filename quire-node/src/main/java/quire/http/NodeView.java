@@ -1,0 +1,28 @@
+package quire.http;
+
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import quire.broker.Broker;
+import quire.broker.BrokerStatus;
+import quire.model.Address;
+import quire.quorum.QuorumStatus;
+import quire.storage.StoreStats;
+
+/** What the HTTP port may know of its node, and do to it. Any thread may call it, and no call blocks for long. */
+public interface NodeView {
+    Broker broker();
+
+    CompletableFuture<BrokerStatus> status();
+
+    /** Empty unless this node is a controller. */
+    Optional<QuorumStatus> quorum();
+
+    StoreStats storage();
+
+    /** By node id. They are all that a node knows of its cluster until one of them has answered. */
+    SortedMap<Integer, Address> controllers();
+
+    /** Lets this controller vote without hearing from enough of the others to be sure that it has lost nothing. */
+    void acceptControllerLoss();
+}

@@ -1,0 +1,113 @@
+package quire.http;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.NodeInfo;
+
+/** Every URL. docs/http.md describes them. */
+final class Routes {
+    private static final int SLOW_REQUESTS_AT_ONCE = 32;
+    private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
+
+    private final NodeView node;
+    private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
+
+    Routes(NodeView node) {
+        this.node = node;
+    }
+
+    /** Called on the port's one thread, which health checks must always find free. */
+    CompletableFuture<Response> answer(Request request) {
+        return switch (request.method() + " " + request.path()) {
+            case "GET /health/live" -> NodeReport.of(node).thenApply(_ -> Response.text(Response.OK, "live"));
+            case "GET /health/ready" -> NodeReport.of(node).thenApply(Routes::readiness);
+            case "GET /metrics" ->
+                slowly(() -> Metrics.scrape(report(), node.broker().cluster()));
+            case "GET /api/node" -> slowly(() -> Response.json(report()));
+            case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
+            case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
+            case "GET /api/search" -> slowly(() -> Response.json(new Lookup(node).search(request.text("q"))));
+            case "GET /api/topic" -> slowly(() -> Response.json(new Lookup(node).topic(request.text("name"))));
+            case "GET /api/group" -> slowly(() -> Response.json(new Lookup(node).group(request.text("name"))));
+            case "POST /api/duty" -> administer(new AdminCommand.SetDuty(request.number("node"), duty(request)));
+            case "POST /api/journal/accept-loss" -> administer(new AdminCommand.AcceptLoss(request.number("journal")));
+            case "POST /api/controller/accept-loss" -> slowly(this::acceptControllerLoss);
+            default -> slowly(() -> ConsoleFiles.serve(request));
+        };
+    }
+
+    private CompletableFuture<Response> slowly(Supplier<Response> work) {
+        if (!slowRequests.tryAcquire()) {
+            throw new ApiException(ApiException.UNAVAILABLE, "too many requests at once; try again");
+        }
+        return CompletableFuture.supplyAsync(work, Thread::startVirtualThread)
+                .whenComplete((_, _) -> slowRequests.release());
+    }
+
+    private static Response readiness(NodeReport report) {
+        return report.notReady().isEmpty()
+                ? Response.text(Response.OK, "ready")
+                : Response.text(ApiException.UNAVAILABLE, String.join("\n", report.notReady()));
+    }
+
+    private NodeReport report() {
+        return NodeReport.of(node).join();
+    }
+
+    private ClusterReport cluster() {
+        return Diagnosis.of(
+                Survey.take(node),
+                node.broker().cluster().catalog(),
+                node.broker().nodeId());
+    }
+
+    private StopCheck safeToStop(int id) {
+        boolean current = node.broker().sync().join();
+        Survey survey = Survey.take(node);
+        if (current && !survey.addresses().containsKey(id)) {
+            throw new ApiException(ApiException.NOT_FOUND, "there is no node " + id);
+        }
+        return StopCheck.of(id, survey, current);
+    }
+
+    private static NodeInfo.Duty duty(Request request) {
+        try {
+            return NodeInfo.Duty.valueOf(request.text("duty").toUpperCase(Locale.ROOT));
+        } catch (IllegalArgumentException e) {
+            throw new ApiException(ApiException.BAD_REQUEST, "duty must be one of " + List.of(NodeInfo.Duty.values()));
+        }
+    }
+
+    private CompletableFuture<Response> administer(AdminCommand command) {
+        return node.broker()
+                .administer(List.of(command), CONTROLLER_TIMEOUT_MILLIS)
+                .thenApply(results -> {
+                    AdminResult result = results.getFirst();
+                    return switch (result.code()) {
+                        case OK -> Response.text(Response.OK, "done");
+                        case NOT_FOUND -> Response.text(ApiException.NOT_FOUND, result.message());
+                        case TIMED_OUT ->
+                            Response.text(
+                                    ApiException.UNAVAILABLE,
+                                    "no controller answered, though it may yet take effect; see `quire status`");
+                        case ALREADY_EXISTS, INVALID, TOO_FEW_NODES ->
+                            Response.text(ApiException.CONFLICT, result.message());
+                    };
+                });
+    }
+
+    private Response acceptControllerLoss() {
+        NodeReport self = report();
+        if (self.quorum() == null || self.mayVote()) {
+            throw new ApiException(
+                    ApiException.CONFLICT, "node " + self.id() + " is not a controller that waits to vote");
+        }
+        node.acceptControllerLoss();
+        return Response.text(Response.OK, "done");
+    }
+}

@@ -1,0 +1,57 @@
+package quire.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import quire.model.JournalRow;
+
+/**
+ * Whether every journal could still commit, and the controllers still decide, without one node: {@code
+ * /api/safe-to-stop}. It reserves nothing, so check and stop one node at a time.
+ *
+ * @param journals those that would be left with fewer than two copies in sync
+ * @param controllers those that must vote again first
+ * @param reasons all that is in the way, for people
+ */
+public record StopCheck(
+        int node, boolean safe, List<Integer> journals, List<Integer> controllers, List<String> reasons) {
+
+    /** @param current whether a controller confirmed that the survey's topology is up to date */
+    static StopCheck of(int node, Survey survey, boolean current) {
+        var reasons = new ArrayList<String>();
+        List<JournalRow> needy = survey.topology().journals().stream()
+                .filter(row -> row.replicas().contains(node))
+                .filter(row ->
+                        survey.inSync(row).stream().filter(id -> id != node).count() < JournalRow.MIN_COPIES)
+                .toList();
+        List<Integer> journals = needy.stream().map(JournalRow::id).toList();
+        if (!needy.isEmpty()) {
+            List<Integer> behind = needy.stream()
+                    .flatMap(row -> row.replicas().stream()
+                            .filter(id -> id != node && !survey.inSync(row).contains(id)))
+                    .distinct()
+                    .sorted()
+                    .toList();
+            reasons.add(Phrases.of("journal", journals) + " would have fewer than two copies in sync; wait for "
+                    + Phrases.of("node", behind));
+        }
+        List<Integer> controllers = controllersInTheWay(node, survey);
+        if (!controllers.isEmpty()) {
+            reasons.add("the controllers would have no majority; wait for " + Phrases.of("controller", controllers));
+        }
+        if (!current) {
+            reasons.add("no controller answers, so the node's journals couldn't be handed over");
+        }
+        return new StopCheck(node, reasons.isEmpty(), journals, controllers, reasons);
+    }
+
+    private static List<Integer> controllersInTheWay(int node, Survey survey) {
+        List<Integer> voters = survey.voters();
+        long left = voters.stream().filter(id -> id != node).count();
+        if (!survey.controllers().contains(node) || left >= survey.majority()) {
+            return List.of();
+        }
+        return survey.controllers().stream()
+                .filter(id -> id != node && !voters.contains(id))
+                .toList();
+    }
+}

@@ -1,0 +1,80 @@
+package quire.http;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import quire.model.Address;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/**
+ * The controller's last word as this node has it, beside what each node says of itself now. The first is stale while
+ * there is no controller, which is just when an operator looks, so nothing counts as working on its word alone.
+ *
+ * @param addresses of every node that is known
+ * @param reports from those that answered
+ */
+record Survey(
+        Topology topology,
+        List<Integer> controllers,
+        SortedMap<Integer, Address> addresses,
+        Map<Integer, NodeReport> reports) {
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    private static final Duration PATIENCE_WITH_THE_FENCED = Duration.ofMillis(500);
+
+    /** Blocks while it asks all the nodes at once. */
+    static Survey take(NodeView self) {
+        Topology topology = self.broker().cluster().topology();
+        var addresses = new TreeMap<>(self.controllers());
+        topology.nodes().forEach((id, node) -> addresses.put(id, node.address()));
+        var reports = new ConcurrentHashMap<Integer, NodeReport>();
+        int ownId = self.broker().nodeId();
+        try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
+            addresses.forEach((id, address) -> {
+                NodeInfo known = topology.node(id);
+                Duration patience = known == null || known.isRunning() ? PATIENCE : PATIENCE_WITH_THE_FENCED;
+                if (id != ownId) {
+                    askers.execute(() -> ask(id, new ApiClient(address, patience), reports));
+                }
+            });
+            reports.put(ownId, NodeReport.of(self).join());
+        }
+        return new Survey(topology, List.copyOf(self.controllers().keySet()), addresses, reports);
+    }
+
+    private static void ask(int id, ApiClient node, Map<Integer, NodeReport> reports) {
+        try {
+            NodeReport report = node.node();
+            if (report.id() == id) {
+                reports.put(id, report);
+            }
+        } catch (IOException | ApiException _) {
+            // Its absence from the reports is the finding.
+        }
+    }
+
+    /** The in-sync members that are at work, by the controller's account and by their own. */
+    List<Integer> inSync(JournalRow row) {
+        return topology.inSyncNodes(row).stream()
+                .filter(id -> reports.containsKey(id)
+                        && reports.get(id).engine().standing().admitsClients())
+                .sorted()
+                .toList();
+    }
+
+    List<Integer> voters() {
+        return controllers.stream()
+                .filter(id -> reports.containsKey(id) && reports.get(id).mayVote())
+                .toList();
+    }
+
+    int majority() {
+        return controllers.size() / 2 + 1;
+    }
+}
