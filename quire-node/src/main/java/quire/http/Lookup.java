@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -111,10 +112,11 @@ final class Lookup {
                     .limit(PARTITIONS_SHOWN)
                     .toList();
             Map<TopicPartition, Long> ends = offsets(admin, shown, OffsetSpec.latest());
-            List<Position> positions = shown.stream()
-                    .map(each -> new Position(
-                            each.topic(), each.partition(), committed.get(each).offset(), ends.get(each)))
-                    .toList();
+            var positions = new ArrayList<Position>();
+            for (TopicPartition each : shown) {
+                long offset = Objects.requireNonNull(committed.get(each)).offset();
+                positions.add(new Position(each.topic(), each.partition(), offset, ends.get(each)));
+            }
             return new GroupReport(name, committed.size(), positions);
         });
     }

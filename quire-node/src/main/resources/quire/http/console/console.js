@@ -1,0 +1,63 @@
+// Asks for /api/cluster once a second while the page is in view. Nothing here grows with the number of partitions.
+import { showNodes } from './nodes.js';
+import { api, byId, byteRate, count, element, faint, table } from './page.js';
+import { link, startSearch } from './search.js';
+import { showTraffic } from './traffic.js';
+
+const REFRESH_MILLIS = 1000;
+const TENANTS_SHOWN = 10;
+
+function showHealth(health, problems) {
+  Object.assign(byId('health'), { textContent: health, className: health.toLowerCase() });
+  byId('problems').replaceChildren(...problems.map(problem => element('li', {}, problem)));
+  document.title = `Quire: ${health.toLowerCase()}`;
+}
+
+/** Every node notes the whole cluster's changes, so the one that has run longest knows the most. */
+function showEvents(reports) {
+  const eldest = reports.reduce((a, b) => a.uptimeMillis > b.uptimeMillis ? a : b);
+  const rows = eldest.engine.events.toReversed()
+    .map(event => [new Date(Date.now() - event.agoMillis).toLocaleTimeString('en-GB'), event.text]);
+  byId('events').replaceChildren(rows.length ? table([], rows) : faint('None yet'));
+}
+
+function showTenants(reports) {
+  const rates = new Map();
+  for (const { tenant, bytesPerSecond } of reports.flatMap(report => report.engine.busiestTenants)) {
+    rates.set(tenant, (rates.get(tenant) ?? 0) + bytesPerSecond);
+  }
+  const hottest = [...rates].sort((a, b) => b[1] - a[1]).slice(0, TENANTS_SHOWN);
+  const rows = hottest.map(([tenant, rate]) => {
+    const bar = element('div', { className: 'bar' });
+    bar.style.width = `${100 * rate / hottest[0][1]}%`;
+    return [link(tenant, { q: `${tenant}.` }), bar, byteRate(rate)];
+  });
+  byId('tenants').replaceChildren(rows.length ? table([], rows) : faint('Nobody is writing'));
+}
+
+function show(cluster) {
+  const reports = cluster.nodes.map(node => node.report).filter(Boolean);
+  showHealth(cluster.health[0] + cluster.health.slice(1).toLowerCase(), cluster.problems);
+  byId('summary').textContent = `${cluster.nodes.length} nodes · ${count(cluster.journals.length)} journals · `
+    + `${count(cluster.topics)} topics · ${count(cluster.partitions)} partitions · seen from node ${cluster.askedNode}`;
+  showNodes(cluster);
+  showTraffic(reports);
+  showEvents(reports);
+  showTenants(reports);
+}
+
+async function refresh() {
+  if (!document.hidden) {
+    try {
+      show(await api('cluster'));
+      document.body.className = '';
+    } catch (failure) {
+      showHealth('No answer', [`This node doesn't answer (${failure.message}). Every other node serves this page too.`]);
+      document.body.className = 'stale';
+    }
+  }
+  setTimeout(refresh, REFRESH_MILLIS);
+}
+
+startSearch();
+refresh();

@@ -1,0 +1,49 @@
+package quire.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import quire.http.ClusterReport.Health;
+
+class DiagnosisTest {
+    private final Scene scene = new Scene(5).journal(1, 2, 3).journal(3, 4, 5).journal(2, 4, 5);
+
+    @Test
+    void aHealthyClusterHasNothingToSay() {
+        ClusterReport report = scene.diagnose();
+
+        assertThat(report.health()).isEqualTo(Health.HEALTHY);
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.controller()).isEqualTo(1);
+    }
+
+    @Test
+    void aLostFollowerCostsOnlyTheSpareCopy() {
+        ClusterReport report = scene.fence(4).diagnose();
+
+        assertThat(report.health()).isEqualTo(Health.DEGRADED);
+        assertThat(report.problems())
+                .containsExactly("node 4 is down", "only two copies of journals 1, 2 (0 partitions) are in sync");
+    }
+
+    @Test
+    void journalsThatLackASecondCopyAreNamedWithTheNodesThatTheyWaitFor() {
+        ClusterReport report = scene.fence(4).fence(5).diagnose();
+
+        assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
+        assertThat(report.problems())
+                .startsWith("no writes to journals 1, 2 (0 partitions): no second copy; waiting for nodes 4, 5");
+        assertThat(report.journals().getFirst().health()).isEqualTo(Health.HEALTHY);
+    }
+
+    @Test
+    void withoutAControllerItsLastWordIsNotBelieved() {
+        ClusterReport report = scene.silence(1).restart(2).diagnose();
+
+        assertThat(report.controller()).isNull();
+        assertThat(report.problems().getFirst()).endsWith("1 of 3 may vote and 2 must; waiting for nodes 1, 2");
+        assertThat(report.journals())
+                .extracting(ClusterReport.Journal::health)
+                .containsExactly(Health.UNAVAILABLE, Health.HEALTHY, Health.UNAVAILABLE);
+    }
+}

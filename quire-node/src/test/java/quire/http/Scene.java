@@ -1,0 +1,91 @@
+package quire.http;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import quire.broker.BrokerStatus;
+import quire.broker.Standing;
+import quire.model.Address;
+import quire.model.Catalog;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+import quire.quorum.QuorumStatus;
+import quire.storage.Store;
+import quire.storage.StoreStats;
+
+/** A cluster as a survey might find it. At first all is well; nodes 1 to 3 are controllers, and 1 leads them. */
+final class Scene {
+    private static final List<Integer> CONTROLLERS = List.of(1, 2, 3);
+
+    private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
+    private final SortedMap<Integer, Address> addresses = new TreeMap<>();
+    private final List<JournalRow> journals = new ArrayList<>();
+    private final Map<Integer, NodeReport> reports = new HashMap<>();
+
+    Scene(int size) {
+        for (int id = 1; id <= size; id++) {
+            var address = new Address("host" + id, 9092);
+            addresses.put(id, address);
+            nodes.put(id, new NodeInfo(member(id), address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL));
+            reports.put(id, report(id, Standing.SERVING, new QuorumStatus(true, "", 1, 1, 0, Map.of())));
+        }
+    }
+
+    /** The first replica leads. */
+    Scene journal(Integer... replicas) {
+        List<Member> members = Arrays.stream(replicas).map(Scene::member).toList();
+        journals.add(
+                new JournalRow(journals.size(), 1, 1, replicas[0], List.of(replicas), members, JournalRow.NOBODY, 0));
+        return this;
+    }
+
+    /** The controller hasn't noticed. */
+    Scene silence(int id) {
+        reports.remove(id);
+        return this;
+    }
+
+    Scene fence(int id) {
+        nodes.computeIfPresent(id, (_, node) -> node.with(NodeInfo.Liveness.FENCED));
+        return silence(id);
+    }
+
+    /** The controller hasn't noticed that either. */
+    Scene restart(int id) {
+        reports.put(
+                id, report(id, Standing.STARTING, new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of())));
+        return this;
+    }
+
+    Survey survey() {
+        return new Survey(new Topology(nodes, journals), CONTROLLERS, addresses, reports);
+    }
+
+    ClusterReport diagnose() {
+        return Diagnosis.of(survey(), new Catalog(), Collections.max(reports.keySet()));
+    }
+
+    private static Member member(int id) {
+        return new Member(id, id, id);
+    }
+
+    private static NodeReport report(int id, Standing standing, QuorumStatus quorum) {
+        var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        var engine =
+                new BrokerStatus(standing, List.of(), Store.Space.ENOUGH, List.of(), counters, List.of(), List.of());
+        return new NodeReport(
+                id,
+                0,
+                standing == Standing.SERVING ? List.of() : List.of("starting"),
+                engine,
+                CONTROLLERS.contains(id) ? quorum : null,
+                new StoreStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+    }
+}

@@ -1,0 +1,41 @@
+package quire.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class StopCheckTest {
+    private final Scene scene = new Scene(6).journal(1, 2, 4).journal(4, 5, 6);
+
+    @Test
+    void aNodeMayStopUnlessItSharesAJournalWithOneThatIsDown() {
+        Survey survey = scene.fence(5).survey();
+
+        assertThat(StopCheck.of(1, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(5, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(4, survey, true).reasons())
+                .containsExactly("journal 1 would have fewer than two copies in sync; wait for node 5");
+    }
+
+    @Test
+    void aNodeThatHasJustDiedCountsAsDownBeforeTheControllerKnows() {
+        assertThat(StopCheck.of(4, scene.silence(5).survey(), true).journals()).containsExactly(1);
+    }
+
+    @Test
+    void aControllerMayNotStopWhileAnotherRunsButMayNotVote() {
+        Survey survey = scene.restart(3).survey();
+
+        StopCheck check = StopCheck.of(2, survey, true);
+
+        assertThat(check.safe()).isFalse();
+        assertThat(check.controllers()).containsExactly(3);
+        assertThat(check.journals()).isEmpty();
+        assertThat(StopCheck.of(4, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void nothingIsSafeOnMetadataThatNoControllerConfirms() {
+        assertThat(StopCheck.of(6, scene.survey(), false).safe()).isFalse();
+    }
+}
