@@ -62,7 +62,9 @@ final class GroupsFixture implements AutoCloseable {
         RequestContext context = new RequestContext(
                 new RequestHeader(handler.key(), (short) version, "test", 1),
                 new InetSocketAddress("127.0.0.1", 1),
-                KafkaPrincipal.ANONYMOUS);
+                KafkaPrincipal.ANONYMOUS,
+                Runnable::run,
+                Runnable::run);
         return handler.action()
                 .apply(context, overTheWire(request, type.newRequest(), version))
                 .thenApply(response -> (T) overTheWire(response, type.newResponse(), version));

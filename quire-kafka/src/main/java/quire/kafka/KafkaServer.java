@@ -1,0 +1,74 @@
+package quire.kafka;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import quire.broker.Broker;
+import quire.broker.Standing;
+import quire.kafka.admin.TopicAdmin;
+import quire.kafka.cluster.Directory;
+import quire.kafka.fetch.FetchApi;
+import quire.kafka.net.ClientPort;
+import quire.kafka.net.Route;
+import quire.kafka.net.Routes;
+import quire.kafka.produce.ProduceApi;
+import quire.kafka.produce.ProducerIdApi;
+import quire.kafka.query.ClusterApis;
+import quire.kafka.query.MetadataApi;
+import quire.kafka.query.OffsetApis;
+
+/** Serves Kafka clients on behalf of one node. */
+public final class KafkaServer implements AutoCloseable {
+    private final ClientPort port;
+    private final FetchApi fetch;
+
+    private KafkaServer(ClientPort port, FetchApi fetch) {
+        this.port = port;
+        this.fetch = fetch;
+    }
+
+    /**
+     * @param quorum called on an event loop, so it must not block
+     * @throws IOException with a one-line message, if the port can't be bound
+     */
+    public static KafkaServer start(
+            KafkaConfig config, Broker broker, Supplier<QuorumView> quorum, List<ApiHandler> extraHandlers)
+            throws IOException {
+        ClientPort port = new ClientPort(config, () -> broker.standing().admitsClients());
+        Directory directory = new Directory(broker);
+        TopicAdmin topics = new TopicAdmin(directory, config);
+        FetchApi fetch = new FetchApi(directory, port.loops(), config.memoryBytes());
+
+        List<ApiHandler> handlers = new ArrayList<>(extraHandlers);
+        handlers.add(ProducerIdApi.handler(broker));
+        handlers.addAll(new ClusterApis(directory, quorum).handlers());
+        handlers.addAll(new OffsetApis(directory).handlers());
+        handlers.addAll(topics.handlers());
+        List<Route> routes = new ArrayList<>(
+                List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)));
+        handlers.forEach(handler -> routes.add(Route.to(handler)));
+
+        port.open(new Routes(routes));
+        broker.listen(fetch);
+        broker.listen(new Broker.Listener() {
+            @Override
+            public void standingChanged(Standing standing) {
+                if (!standing.admitsClients()) {
+                    port.dismissClients();
+                }
+            }
+        });
+        return new KafkaServer(port, fetch);
+    }
+
+    public KafkaStats stats() {
+        return port.stats(fetch.parkedFetches());
+    }
+
+    /** Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. */
+    @Override
+    public void close() {
+        port.close();
+    }
+}

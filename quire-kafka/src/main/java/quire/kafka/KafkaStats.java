@@ -1,0 +1,20 @@
+package quire.kafka;
+
+/**
+ * A snapshot for metrics. The last four count from the server's start.
+ *
+ * @param pausedConnections those waiting for memory that other connections hold
+ * @param heldRequestBytes for requests being read or served
+ * @param heldReplyBytes for replies not yet taken by their sockets
+ * @param droppedConnections closed for bad input or for missing a deadline
+ */
+public record KafkaStats(
+        long connections,
+        long pausedConnections,
+        long parkedFetches,
+        long heldRequestBytes,
+        long heldReplyBytes,
+        long requests,
+        long bytesIn,
+        long bytesOut,
+        long droppedConnections) {}

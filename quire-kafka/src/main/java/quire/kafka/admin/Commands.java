@@ -1,0 +1,95 @@
+package quire.kafka.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
+import quire.broker.Broker;
+import quire.kafka.RequestContext;
+import quire.kafka.cluster.Directory;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+
+/** The commands that one request makes of the controller. They go together, and each gets its own answer. */
+final class Commands {
+    /** For a client that asks not to wait. We wait all the same, so that its answer is true. */
+    private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+
+    private static final int MAX_TIMEOUT_MILLIS = 60_000;
+
+    private record Pending(AdminCommand command, Consumer<ApiError> answer) {}
+
+    private final boolean validateOnly;
+    private final List<Pending> pending = new ArrayList<>();
+
+    Commands(boolean validateOnly) {
+        this.validateOnly = validateOnly;
+    }
+
+    /** Syncs the catalog, lets {@code plan} add its commands, and completes when all have been answered. */
+    static CompletableFuture<Void> afterSync(
+            Directory directory,
+            RequestContext context,
+            int timeoutMillis,
+            boolean validateOnly,
+            BiConsumer<Commands, SyncedTopics> plan) {
+        return directory
+                .sync()
+                .thenComposeAsync(
+                        synced -> {
+                            Commands commands = new Commands(validateOnly);
+                            plan.accept(commands, new SyncedTopics(directory, synced));
+                            return commands.run(directory.broker(), timeoutMillis, context.executor());
+                        },
+                        context.executor());
+    }
+
+    /** @param check gives the command, or throws the {@link ApiException} to answer with */
+    void add(Supplier<AdminCommand> check, Consumer<ApiError> answer) {
+        try {
+            AdminCommand command = check.get();
+            if (validateOnly) {
+                answer.accept(ApiError.NONE);
+            } else {
+                pending.add(new Pending(command, answer));
+            }
+        } catch (ApiException e) {
+            answer.accept(ApiError.fromThrowable(e));
+        }
+    }
+
+    CompletableFuture<Void> run(Broker broker, int timeoutMillis, Executor executor) {
+        if (pending.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
+        return broker.administer(pending.stream().map(Pending::command).toList(), timeout)
+                .thenAcceptAsync(
+                        results -> {
+                            for (int i = 0; i < pending.size(); i++) {
+                                Pending each = pending.get(i);
+                                each.answer().accept(errorFor(each.command(), results.get(i)));
+                            }
+                        },
+                        executor);
+    }
+
+    private static ApiError errorFor(AdminCommand command, AdminResult result) {
+        Errors error = switch (result.code()) {
+            case OK -> Errors.NONE;
+            case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
+            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case INVALID ->
+                command instanceof AdminCommand.ConfigureTopic ? Errors.INVALID_CONFIG : Errors.INVALID_PARTITIONS;
+            case TOO_FEW_NODES -> Errors.INVALID_REPLICATION_FACTOR;
+            case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
+        };
+        return result.isOk() ? ApiError.NONE : new ApiError(error, result.message());
+    }
+}

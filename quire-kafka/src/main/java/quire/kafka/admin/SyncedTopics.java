@@ -1,0 +1,32 @@
+package quire.kafka.admin;
+
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.cluster.Directory;
+import quire.model.Topic;
+
+/** The catalog just after an attempt to sync it. Its look-ups throw the error that the client should get. */
+record SyncedTopics(Directory directory, boolean synced) {
+    /** A topic to report on, for which a slightly stale copy will do. */
+    Topic existing(@Nullable String name, Uuid id) {
+        Topic topic = directory.topic(name, id);
+        if (topic != null) {
+            return topic;
+        }
+        if (!synced) {
+            throw Errors.REQUEST_TIMED_OUT.exception("No controller could say whether the topic exists.");
+        }
+        throw (id.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID).exception();
+    }
+
+    Topic changeable(@Nullable String name, Uuid id) {
+        if (!synced) {
+            // Admin clients retry after this one, by way of another node if need be.
+            throw Errors.NOT_CONTROLLER.exception("No controller answered, and nothing was changed.");
+        }
+        Topic topic = existing(name, id);
+        TopicAdmin.refuseIfInternal(topic.name());
+        return topic;
+    }
+}

@@ -1,0 +1,87 @@
+package quire.kafka.admin;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
+import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
+import quire.model.JournalRow;
+import quire.model.Topic;
+
+/** The topic settings that Quire knows. Each is either honoured or fixed; none is accepted and then ignored. */
+final class TopicSettings {
+    /** @param value the default, or the only value if it is fixed */
+    record Setting(String name, ConfigType type, String value, boolean fixed, String meaning) {
+        String valueIn(Map<String, String> settings) {
+            return settings.getOrDefault(name, value);
+        }
+    }
+
+    static final List<Setting> ALL = List.of(
+            limit(Topic.RETENTION_MS, Topic.DEFAULT_RETENTION_MILLIS, "How long messages are kept; -1 is for ever."),
+            limit(Topic.RETENTION_BYTES, Topic.UNLIMITED, "How many bytes each partition keeps; -1 is unlimited."),
+            fixed("cleanup.policy", ConfigType.LIST, "delete", "Quire does not support compacted topics."),
+            fixed("compression.type", ConfigType.STRING, "producer", "Batches are stored as they were sent."),
+            fixed("max.message.bytes", ConfigType.INT, Batches.MAX_BYTES, "All topics have the same limit."),
+            fixed("message.timestamp.type", ConfigType.STRING, "CreateTime", "Producers set the timestamps."),
+            fixed(
+                    "min.insync.replicas",
+                    ConfigType.INT,
+                    JournalRow.MIN_COPIES,
+                    "A write is acknowledged once every in-sync replica has it, and there are at least two."),
+            fixed("flush.messages", ConfigType.LONG, 1, "Every write is flushed before it is acknowledged."),
+            fixed(
+                    "unclean.leader.election.enable",
+                    ConfigType.BOOLEAN,
+                    false,
+                    "Only an operator's command can accept the loss of messages."));
+
+    private TopicSettings() {}
+
+    private static Setting limit(String name, long defaultValue, String meaning) {
+        return new Setting(name, ConfigType.LONG, Long.toString(defaultValue), false, meaning);
+    }
+
+    private static Setting fixed(String name, ConfigType type, Object value, String reason) {
+        return new Setting(name, type, value.toString(), true, reason);
+    }
+
+    static Setting named(String name) {
+        return ALL.stream()
+                .filter(setting -> setting.name().equals(name))
+                .findFirst()
+                .orElseThrow(() ->
+                        new InvalidConfigurationException("Quire does not support the topic setting %s. It knows %s."
+                                .formatted(name, ALL.stream().map(Setting::name).collect(Collectors.joining(", ")))));
+    }
+
+    /** The value to keep in the catalog, which is none for a fixed setting. */
+    static Optional<String> check(String name, @Nullable String requested) {
+        Setting setting = named(name);
+        String value = requested == null ? "" : requested.strip();
+        if (!setting.fixed()) {
+            return Optional.of(Long.toString(parseLimit(name, value)));
+        }
+        if (!setting.value().equalsIgnoreCase(value)) {
+            throw new InvalidConfigurationException("%s is always %s, and can't be '%s'. %s"
+                    .formatted(name, setting.value(), value, setting.meaning()));
+        }
+        return Optional.empty();
+    }
+
+    private static long parseLimit(String name, String value) {
+        try {
+            long limit = Long.parseLong(value);
+            if (limit >= Topic.UNLIMITED) {
+                return limit;
+            }
+        } catch (NumberFormatException _) {
+            // Refused below.
+        }
+        throw new InvalidConfigurationException(
+                "%s must be a whole number, or -1 for no limit, not '%s'.".formatted(name, value));
+    }
+}

@@ -1,0 +1,122 @@
+package quire.kafka.batch;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CorruptRecordException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import quire.model.Batches;
+
+/**
+ * Decides whether a client's bytes may enter a journal. The engine believes a batch's header, and consumers stop for
+ * good at a batch that they can't read, so everything is checked here. {@link Batches} draws the layout.
+ */
+public final class BatchValidator {
+    private static final int LENGTH_AT = 8;
+    private static final int LENGTH_ENDS_AT = 12;
+    private static final int MAGIC_AT = 16;
+    private static final int CHECKSUM_AT = 17;
+    private static final int ATTRIBUTES_AT = 21;
+    private static final int MAX_TIMESTAMP_AT = 35;
+    private static final int RECORD_COUNT_AT = 57;
+    private static final int LOG_APPEND_TIME = 0x08;
+    private static final int TRANSACTIONAL_OR_CONTROL = 0x30;
+    private static final int DELETE_HORIZON = 0x40;
+
+    private BatchValidator() {}
+
+    /** Copies a partition's records out of a request, unless they are too large. */
+    public static byte[] copyOf(ByteBuffer records) {
+        if (records.remaining() > Batches.MAX_BYTES) {
+            throw new RecordTooLargeException(
+                    "The batch has %d bytes, and the limit is %d.".formatted(records.remaining(), Batches.MAX_BYTES));
+        }
+        byte[] batch = new byte[records.remaining()];
+        records.get(records.position(), batch);
+        return batch;
+    }
+
+    /**
+     * Corrects the batch's largest timestamp if need be: some clients leave it unset, and searches by time rely on it.
+     *
+     * @throws ApiException that tells the client what is wrong
+     */
+    public static void validate(byte[] batch, Inflation inflation) {
+        ByteBuffer header = ByteBuffer.wrap(batch);
+        checkFraming(header);
+        if (header.getInt(CHECKSUM_AT) != checksum(batch)) {
+            throw new CorruptRecordException("The batch's checksum doesn't match its bytes.");
+        }
+        checkAttributes(header.getShort(ATTRIBUTES_AT));
+        if (Batches.producerId(batch) != RecordBatch.NO_PRODUCER_ID
+                && (Batches.producerId(batch) < 0
+                        || Batches.producerEpoch(batch) < 0
+                        || Batches.baseSequence(batch) < 0)) {
+            throw new InvalidRecordException("A producer's id, epoch and sequence number can't be negative.");
+        }
+        int count = header.getInt(RECORD_COUNT_AT);
+        if (count < 1 || count != Batches.recordCount(batch)) {
+            throw new InvalidRecordException("The batch's record count doesn't match its last offset.");
+        }
+        long maxTimestamp = checkRecords(batch, count, inflation);
+        if (maxTimestamp != Batches.maxTimestamp(batch)) {
+            header.putLong(MAX_TIMESTAMP_AT, maxTimestamp).putInt(CHECKSUM_AT, checksum(batch));
+        }
+    }
+
+    private static void checkFraming(ByteBuffer batch) {
+        if (batch.limit() == 0 || (batch.limit() > MAGIC_AT && batch.get(MAGIC_AT) != RecordBatch.MAGIC_VALUE_V2)) {
+            throw new InvalidRecordException("Each partition needs one batch in message format 2.");
+        }
+        long declared = batch.limit() < Batches.HEADER_BYTES ? 0 : (long) batch.getInt(LENGTH_AT) + LENGTH_ENDS_AT;
+        if (declared < Batches.HEADER_BYTES || declared > batch.limit()) {
+            throw new CorruptRecordException("The batch is cut short.");
+        }
+        if (declared < batch.limit()) {
+            throw new InvalidRecordException("A request may hold only one batch for each partition.");
+        }
+    }
+
+    private static void checkAttributes(int attributes) {
+        if ((attributes & TRANSACTIONAL_OR_CONTROL) != 0) {
+            throw new InvalidRecordException("Quire does not support transactions.");
+        }
+        if ((attributes & DELETE_HORIZON) != 0) {
+            throw new InvalidRecordException("A producer may not set a delete horizon.");
+        }
+        if ((attributes & LOG_APPEND_TIME) != 0) {
+            throw new InvalidTimestampException("A producer may not claim that its timestamps are the broker's.");
+        }
+    }
+
+    /** Returns their largest timestamp. */
+    private static long checkRecords(byte[] batch, int count, Inflation inflation) {
+        try (RecordScanner records = new RecordScanner(batch, inflation)) {
+            long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+            int seen = 0;
+            while (records.next()) {
+                if (records.offsetDelta() != seen++) {
+                    throw new InvalidRecordException("The records' offsets must count up from zero.");
+                }
+                maxTimestamp = Math.max(maxTimestamp, records.timestamp());
+            }
+            if (seen != count) {
+                throw new InvalidRecordException("The batch claims %d records but holds %d.".formatted(count, seen));
+            }
+            return maxTimestamp;
+        } catch (ApiException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            throw new InvalidRecordException("The batch can't be decompressed.", e);
+        }
+    }
+
+    private static int checksum(byte[] batch) {
+        CRC32C crc = new CRC32C();
+        crc.update(batch, ATTRIBUTES_AT, batch.length - ATTRIBUTES_AT);
+        return (int) crc.getValue();
+    }
+}

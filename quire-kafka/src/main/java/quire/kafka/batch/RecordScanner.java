@@ -1,0 +1,154 @@
+package quire.kafka.batch;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
+
+/**
+ * Steps through a batch's records, checking that each is well formed. All numbers are zigzag varints.
+ *
+ * <pre>
+ * length  attributes (1 byte)  timestampDelta  offsetDelta  key  value  headerCount  (headerKey  headerValue)...
+ * </pre>
+ *
+ * Keys and values are a length, which is -1 for null, and that many bytes.
+ */
+public final class RecordScanner implements AutoCloseable {
+    private static final int CODEC_AT = 22;
+    private static final int CODEC_MASK = 0x07;
+    private static final int BASE_TIMESTAMP_AT = 27;
+    private static final ThreadLocal<byte[]> WINDOWS = ThreadLocal.withInitial(() -> new byte[16 << 10]);
+    private static final ThreadLocal<BufferSupplier> BUFFERS = ThreadLocal.withInitial(BufferSupplier::create);
+
+    private final long baseTimestamp;
+    private final Inflation inflation;
+    private final @Nullable InputStream inflater;
+    private final byte[] window;
+    private int position;
+    private int limit;
+    private long bytesBeforeWindow;
+    private long timestamp;
+    private long offsetDelta;
+
+    /** A thread may have one scanner open at a time. */
+    public RecordScanner(byte[] batch, Inflation inflation) {
+        this.inflation = inflation;
+        baseTimestamp = ByteBuffer.wrap(batch).getLong(BASE_TIMESTAMP_AT);
+        if ((batch[CODEC_AT] & CODEC_MASK) == 0) {
+            inflater = null;
+            window = batch;
+            position = Batches.HEADER_BYTES;
+            limit = batch.length;
+            return;
+        }
+        inflation.spend(Inflation.SETUP_BYTES);
+        CompressionType codec = CompressionType.forId(batch[CODEC_AT] & CODEC_MASK);
+        ByteBuffer compressed = ByteBuffer.wrap(batch).position(Batches.HEADER_BYTES);
+        if (codec == CompressionType.SNAPPY) {
+            SnappyLengths.check(compressed);
+        }
+        inflater = Compression.of(codec).build().wrapForInput(compressed, RecordBatch.MAGIC_VALUE_V2, BUFFERS.get());
+        window = WINDOWS.get();
+    }
+
+    /** Moves to the next record, or returns false at the batch's end. */
+    public boolean next() {
+        if (position == limit && !refill()) {
+            return false;
+        }
+        long length = varint(Integer.SIZE);
+        long end = bytesBeforeWindow + position + length;
+        skip(1);
+        timestamp = baseTimestamp + varint(Long.SIZE);
+        offsetDelta = varint(Integer.SIZE);
+        skipNullable();
+        skipNullable();
+        long headers = varint(Integer.SIZE);
+        for (long i = 0; i < headers; i++) {
+            skip(varint(Integer.SIZE));
+            skipNullable();
+        }
+        if (headers < 0 || bytesBeforeWindow + position != end) {
+            throw new InvalidRecordException("A record's fields don't add up to its length.");
+        }
+        return true;
+    }
+
+    public long timestamp() {
+        return timestamp;
+    }
+
+    public long offsetDelta() {
+        return offsetDelta;
+    }
+
+    private long varint(int bits) {
+        long zigzag = 0;
+        for (int shift = 0; shift < bits; shift += 7) {
+            needMore();
+            byte next = window[position++];
+            zigzag |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return (zigzag >>> 1) ^ -(zigzag & 1);
+            }
+        }
+        throw new InvalidRecordException("A record holds a number that is too long.");
+    }
+
+    private void skipNullable() {
+        long length = varint(Integer.SIZE);
+        skip(length == -1 ? 0 : length);
+    }
+
+    private void skip(long bytes) {
+        if (bytes < 0) {
+            throw new InvalidRecordException("A record holds a negative length.");
+        }
+        for (long left = bytes; left > 0; ) {
+            needMore();
+            int step = (int) Math.min(left, limit - position);
+            position += step;
+            left -= step;
+        }
+    }
+
+    private void needMore() {
+        if (position == limit && !refill()) {
+            throw new InvalidRecordException("The batch ends in the middle of a record.");
+        }
+    }
+
+    private boolean refill() {
+        if (inflater == null) {
+            return false;
+        }
+        try {
+            bytesBeforeWindow += limit;
+            position = 0;
+            limit = Math.max(0, inflater.read(window, 0, window.length));
+            inflation.spend(limit);
+            return limit > 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            if (inflater != null) {
+                inflater.close();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package quire.kafka.cluster;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.broker.LedJournal;
+import quire.model.Catalog;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+import quire.model.Topology;
+
+/** Answers "where is this partition?" in Kafka's terms. */
+public final class Directory {
+    public static final int NO_EPOCH = -1;
+
+    private static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
+    private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
+    private static final Location CLIENT_IS_AHEAD = new Location.Elsewhere(Errors.UNKNOWN_LEADER_EPOCH);
+    private static final Location UNKNOWN_NAME = new Location.Unknown(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    private static final Location UNKNOWN_ID = new Location.Unknown(Errors.UNKNOWN_TOPIC_ID);
+
+    private final Broker broker;
+    private final SharedSync sync;
+
+    /** @param leaderEpoch the one that the client knows, or {@link #NO_EPOCH} */
+    public record Question(PartitionRef partition, int leaderEpoch) {}
+
+    public record LeaderHint(NodeInfo node, int epoch) {}
+
+    public Directory(Broker broker) {
+        this.broker = broker;
+        this.sync = new SharedSync(broker);
+    }
+
+    public Broker broker() {
+        return broker;
+    }
+
+    public Catalog catalog() {
+        return broker.cluster().catalog();
+    }
+
+    public Topology topology() {
+        return broker.cluster().topology();
+    }
+
+    public String clusterId() {
+        long id = broker.cluster().clusterId();
+        return new Uuid(id >>> 8, id).toString();
+    }
+
+    public @Nullable Topic topic(@Nullable String name, Uuid id) {
+        if (id.equals(Uuid.ZERO_UUID)) {
+            return name == null ? null : catalog().topic(name);
+        }
+        return catalog().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+    }
+
+    public static Uuid idOf(Topic topic) {
+        UUID id = topic.id();
+        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    }
+
+    public static @Nullable String rackOf(NodeInfo node) {
+        return node.rack().isEmpty() ? null : node.rack();
+    }
+
+    public Location locate(PartitionRef partition, int clientEpoch) {
+        Topic topic = topic(partition.name(), partition.topicId());
+        if (topic == null) {
+            return partition.isById() ? UNKNOWN_ID : UNKNOWN_NAME;
+        }
+        if (!has(topic, partition.index())) {
+            return UNKNOWN_NAME;
+        }
+        LedJournal journal = broker.led(topic.journalOf(partition.index()));
+        if (journal == null) {
+            return NOT_LEADER;
+        }
+        if (clientEpoch < 0 || clientEpoch == journal.epoch()) {
+            return new Location.Here(topic, partition.index(), journal);
+        }
+        return clientEpoch < journal.epoch() ? CLIENT_IS_BEHIND : CLIENT_IS_AHEAD;
+    }
+
+    /** The leader to name in a refusal with this error, so that the client needn't ask (KIP-951). */
+    public @Nullable LeaderHint hint(PartitionRef partition, Errors error) {
+        if (error != Errors.NOT_LEADER_OR_FOLLOWER && error != Errors.FENCED_LEADER_EPOCH) {
+            return null;
+        }
+        Topic topic = topic(partition.name(), partition.topicId());
+        if (topic == null || !has(topic, partition.index())) {
+            return null;
+        }
+        Topology topology = topology();
+        JournalRow row = topology.journal(topic.journalOf(partition.index()));
+        NodeInfo leader = topology.node(row.leader());
+        return leader != null && leader.isRunning() ? new LeaderHint(leader, row.epoch()) : null;
+    }
+
+    /** True once a topic that is missing from the catalog may be called unknown. Soon false if that can't be shown. */
+    public CompletableFuture<Boolean> sync() {
+        return sync.request();
+    }
+
+    /** Like {@link #sync}, but true at once unless something is missing. */
+    public CompletableFuture<Boolean> syncIf(BooleanSupplier somethingIsMissing) {
+        return somethingIsMissing.getAsBoolean() ? sync() : CompletableFuture.completedFuture(true);
+    }
+
+    /**
+     * Locates partitions for an answer that says where they start or end. Those that are {@link Location.Here} were led
+     * here at some time after the call, and those that are {@link Location.Unknown} truly are.
+     */
+    public CompletableFuture<List<Location>> locateForCertain(List<Question> questions, Executor executor) {
+        List<Location> found = locateAll(questions, false);
+        if (found.stream().noneMatch(Location.Unknown.class::isInstance)) {
+            return confirm(found, executor);
+        }
+        return sync().thenComposeAsync(synced -> confirm(locateAll(questions, !synced), executor), executor);
+    }
+
+    private List<Location> locateAll(Collection<Question> questions, boolean syncFailed) {
+        List<Location> found = new ArrayList<>(questions.size());
+        for (Question question : questions) {
+            Location location = locate(question.partition(), question.leaderEpoch());
+            found.add(syncFailed && location instanceof Location.Unknown ? NOT_LEADER : location);
+        }
+        return found;
+    }
+
+    private static CompletableFuture<List<Location>> confirm(List<Location> found, Executor executor) {
+        Map<LedJournal, CompletableFuture<Boolean>> confirmations = new HashMap<>();
+        for (Location location : found) {
+            if (location instanceof Location.Here here) {
+                confirmations.computeIfAbsent(here.journal(), LedJournal::confirm);
+            }
+        }
+        return CompletableFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))
+                .thenApplyAsync(
+                        _ -> {
+                            found.replaceAll(location -> isDeposed(location, confirmations) ? NOT_LEADER : location);
+                            return found;
+                        },
+                        executor);
+    }
+
+    private static boolean isDeposed(Location location, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
+        CompletableFuture<Boolean> confirmed =
+                location instanceof Location.Here here ? confirmations.get(here.journal()) : null;
+        return confirmed != null && !confirmed.join();
+    }
+
+    private static boolean has(Topic topic, int index) {
+        return index >= 0 && index < topic.partitionCount();
+    }
+}

@@ -1,0 +1,40 @@
+package quire.kafka.cluster;
+
+import org.apache.kafka.common.protocol.Errors;
+import quire.broker.LedJournal;
+import quire.model.Topic;
+
+/** Where a partition is, as far as this node can tell. */
+public sealed interface Location {
+    Errors error();
+
+    record Here(Topic topic, int index, LedJournal journal) implements Location {
+        @Override
+        public Errors error() {
+            return Errors.NONE;
+        }
+
+        public long partitionId() {
+            return topic.partitionId(index);
+        }
+
+        public long startOffset() {
+            return journal.startOffset(partitionId());
+        }
+
+        public long nextOffset() {
+            return journal.nextOffset(partitionId());
+        }
+    }
+
+    /** It exists or may exist, but this client can't be served here and now. The error is retriable. */
+    record Elsewhere(Errors error) implements Location {}
+
+    /** It isn't in this node's catalog, which proves nothing until the catalog has been synced. */
+    record Unknown(Errors error) implements Location {
+        /** What a client may be told once a sync has succeeded or failed. */
+        public Errors errorAfterSync(boolean synced) {
+            return synced ? error : Errors.NOT_LEADER_OR_FOLLOWER;
+        }
+    }
+}

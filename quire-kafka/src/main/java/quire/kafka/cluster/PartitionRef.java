@@ -1,0 +1,23 @@
+package quire.kafka.cluster;
+
+import org.apache.kafka.common.Uuid;
+
+/**
+ * A partition as a client names it, which need not exist.
+ *
+ * @param name empty in versions that name topics by id
+ * @param topicId zero in the others
+ */
+public record PartitionRef(String name, Uuid topicId, int index) {
+    public static PartitionRef named(String name, int index) {
+        return new PartitionRef(name, Uuid.ZERO_UUID, index);
+    }
+
+    public boolean isById() {
+        return !topicId.equals(Uuid.ZERO_UUID);
+    }
+
+    public boolean hasTopicOf(PartitionRef other) {
+        return topicId.equals(other.topicId) && name.equals(other.name);
+    }
+}

@@ -1,0 +1,58 @@
+package quire.kafka.cluster;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.broker.Standing;
+
+/**
+ * Lets any number of clients that name unknown topics cost the controller one question at a time. A caller never joins
+ * the sync under way, which may have begun before the topic was created, but shares the next.
+ */
+final class SharedSync {
+    /** Replies queue behind a request that waits, so it is better refused early and retried. */
+    private static final long PATIENCE_MILLIS = 1000;
+
+    private final Broker broker;
+    private boolean underWay;
+    private @Nullable CompletableFuture<Boolean> next;
+
+    SharedSync(Broker broker) {
+        this.broker = broker;
+    }
+
+    CompletableFuture<Boolean> request() {
+        if (broker.standing() != Standing.SERVING) {
+            return CompletableFuture.completedFuture(false);
+        }
+        synchronized (this) {
+            if (underWay) {
+                if (next == null) {
+                    next = new CompletableFuture<>();
+                }
+                return next;
+            }
+            underWay = true;
+        }
+        return begin(new CompletableFuture<>());
+    }
+
+    private CompletableFuture<Boolean> begin(CompletableFuture<Boolean> result) {
+        broker.sync().whenComplete((synced, failure) -> result.complete(failure == null && synced));
+        result.completeOnTimeout(false, PATIENCE_MILLIS, TimeUnit.MILLISECONDS).thenRun(this::beginNext);
+        return result;
+    }
+
+    private void beginNext() {
+        CompletableFuture<Boolean> waiting;
+        synchronized (this) {
+            waiting = next;
+            next = null;
+            underWay = waiting != null;
+        }
+        if (waiting != null) {
+            begin(waiting);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package quire.kafka.fetch;
+
+import org.jspecify.annotations.Nullable;
+import quire.kafka.cluster.PartitionRef;
+
+/** One consumer's place in one partition. */
+final class Cursor {
+    static final long NEVER_TOLD = -2;
+
+    final Session session;
+    final PartitionRef partition;
+
+    long offset;
+    int maxBytes;
+    int leaderEpoch;
+
+    /** What the client last heard. An incremental reply leaves out a partition that has nothing to add. */
+    long toldStartOffset = NEVER_TOLD;
+
+    long toldNextOffset = NEVER_TOLD;
+
+    /** The last full fetch that listed it. */
+    int generation;
+
+    boolean queued;
+    boolean forgotten;
+    /** Its part of the reply being put together. */
+    @Nullable
+    Portion portion;
+
+    Watches.@Nullable Watch watch;
+
+    @Nullable
+    Cursor previousWatcher;
+
+    @Nullable
+    Cursor nextWatcher;
+
+    Cursor(Session session, PartitionRef partition) {
+        this.session = session;
+        this.partition = partition;
+    }
+}

@@ -1,0 +1,66 @@
+package quire.kafka.fetch;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.kafka.cluster.Directory;
+import quire.kafka.net.Loop;
+import quire.kafka.net.Route;
+import quire.model.Topic;
+
+/** Serves Fetch, and passes the engine's news to the loops whose clients wait for it. */
+public final class FetchApi implements Broker.Listener {
+    private static final int MAX_FRAME_BYTES = 8 << 20;
+    /** With its name, its watch and their table entries. */
+    private static final int CURSOR_BYTES = 400;
+
+    private final Directory directory;
+    private final List<Loop> loops;
+    private final List<Watches> watches;
+    private final AtomicLong spareCursors;
+
+    public FetchApi(Directory directory, List<Loop> loops, long sessionMemoryBytes) {
+        this.directory = directory;
+        this.loops = loops;
+        watches = loops.stream().map(Watches::new).toList();
+        spareCursors = new AtomicLong(sessionMemoryBytes / CURSOR_BYTES);
+    }
+
+    /** A connection's fetches share a session, so they take turns. */
+    public Route route() {
+        ApiKeys key = ApiKeys.FETCH;
+        return new Route(
+                key,
+                key.oldestVersion(),
+                key.latestVersion(false),
+                MAX_FRAME_BYTES,
+                1,
+                loop -> new Session(directory, watches.get(loops.indexOf(loop)), spareCursors));
+    }
+
+    public long parkedFetches() {
+        return watches.stream().mapToLong(each -> each.parkedFetches.get()).sum();
+    }
+
+    @Override
+    public void committed(long partitionId) {
+        Long key = Watches.keyOf(partitionId);
+        for (int i = 0; i < watches.size(); i++) {
+            watches.get(i).committed(key);
+        }
+    }
+
+    @Override
+    public void leadershipChanged(int journal) {
+        watches.forEach(each -> each.leadershipChanged(journal));
+    }
+
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        if (before != null && after == null) {
+            watches.forEach(each -> each.deleted(before));
+        }
+    }
+}

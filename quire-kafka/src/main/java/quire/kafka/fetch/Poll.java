@@ -1,0 +1,260 @@
+package quire.kafka.fetch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Location;
+import quire.kafka.net.Alarms;
+import quire.kafka.net.Exchange;
+import quire.kafka.net.Loop;
+
+/** One Fetch request. It looks at the session's queued cursors, then answers, or parks until more are queued. */
+final class Poll implements Runnable {
+    /** A client that has silently gone is noticed only when its fetch is answered. */
+    private static final int MAX_WAIT_MILLIS = 300_000;
+    /** Time for news that is already on its way, when a later reply is waiting for this one. */
+    private static final int HURRIED_WAIT_MILLIS = 5;
+    /** Slows a client that we have no memory to serve. */
+    private static final int BACKOFF_MILLIS = 50;
+
+    private enum State {
+        LOOKING,
+        PARKED,
+        /** Will look again later in this turn, when all the news of one commit has come. */
+        WOKEN,
+        /** Waiting for the disk, a sync or a confirmation. Each takes a bounded time, so the deadline waits too. */
+        BUSY,
+        ENDED
+    }
+
+    private final Session session;
+    private final Exchange exchange;
+    private final Loop loop;
+    private final int sessionId;
+    private final boolean full;
+    private final boolean keepCursors;
+    private final int minBytes;
+    private final int maxWaitMillis;
+    private final Harvest harvest;
+    private final List<Portion> portions = new ArrayList<>(1);
+    private final List<Portion> doubtful = new ArrayList<>(0);
+    private final Alarms.Alarm deadline = new Alarms.Alarm(this::expire);
+    private State state = State.LOOKING;
+    private boolean deadlineSet;
+    private boolean hurried;
+    private boolean due;
+
+    Poll(
+            Session session,
+            Exchange exchange,
+            FetchRequestData request,
+            int sessionId,
+            boolean full,
+            boolean keepCursors) {
+        this.session = session;
+        this.exchange = exchange;
+        this.sessionId = sessionId;
+        this.full = full;
+        this.keepCursors = keepCursors;
+        loop = exchange.loop();
+        minBytes = request.minBytes();
+        maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
+        due = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
+        harvest = new Harvest(loop, request.maxBytes());
+    }
+
+    void start() {
+        look();
+    }
+
+    void wake() {
+        if (state == State.PARKED) {
+            become(State.WOKEN);
+            loop.execute(this);
+        }
+    }
+
+    @Override
+    public void run() {
+        if (state == State.WOKEN) {
+            look();
+        }
+    }
+
+    void hurry() {
+        if (!hurried) {
+            hurried = true;
+            setDeadline(HURRIED_WAIT_MILLIS);
+        }
+    }
+
+    void abandon() {
+        portions.forEach(Portion::discardRecords);
+        end();
+        exchange.finishWithoutReply();
+    }
+
+    private void expire() {
+        due = true;
+        if (state == State.PARKED) {
+            look();
+        }
+    }
+
+    private void look() {
+        become(State.LOOKING);
+        for (Cursor cursor; (cursor = session.nextQueued()) != null; ) {
+            examine(cursor);
+        }
+        if (!doubtful.isEmpty()) {
+            settleDoubts();
+        } else if (harvest.needsDisk()) {
+            await(harvest.readFromDisk(), reads -> due |= harvest.accept(reads));
+        } else if (harvest.isStarved() && !due) {
+            if (!hurried) {
+                hurried = true;
+                setDeadline(BACKOFF_MILLIS);
+            }
+            become(State.PARKED);
+        } else if (due || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
+            answer();
+        } else {
+            if (!deadlineSet) {
+                setDeadline(maxWaitMillis);
+            }
+            become(State.PARKED);
+        }
+    }
+
+    private void examine(Cursor cursor) {
+        if (cursor.portion != null && cursor.portion.error != Errors.NONE) {
+            return;
+        }
+        switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {
+            case Location.Here here -> examine(cursor, here);
+            case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
+            case Location.Unknown _ -> doubtful.add(portionOf(cursor));
+        }
+    }
+
+    private void examine(Cursor cursor, Location.Here here) {
+        session.watches.attach(cursor, here.topic(), here.index()).arm();
+        // Had the leadership or the topic changed before the watch was attached, the news would be in the mailbox.
+        long start = here.startOffset();
+        long next = here.nextOffset();
+        boolean noNews = cursor.offset == next && next == cursor.toldNextOffset && start == cursor.toldStartOffset;
+        if (noNews && !full && cursor.portion == null) {
+            return;
+        }
+        Portion portion = portionOf(cursor);
+        portion.startOffset = start;
+        portion.nextOffset = next;
+        if (portion.readOffset < start || portion.readOffset > next) {
+            doubtful.add(portion);
+        } else if (portion.readOffset < next) {
+            harvest.gather(portion, here);
+        }
+    }
+
+    private Portion portionOf(Cursor cursor) {
+        if (cursor.portion == null) {
+            cursor.portion = new Portion(cursor);
+            portions.add(cursor.portion);
+        }
+        return cursor.portion;
+    }
+
+    /** "No such topic" and "out of range" make a consumer give up its place, so a stale node must say neither. */
+    private void settleDoubts() {
+        List<Portion> asked = List.copyOf(doubtful);
+        doubtful.clear();
+        var questions = asked.stream()
+                .map(portion -> new Directory.Question(portion.cursor.partition, portion.cursor.leaderEpoch))
+                .toList();
+        await(session.directory.locateForCertain(questions, loop), locations -> {
+            for (int i = 0; i < asked.size(); i++) {
+                settle(asked.get(i), locations.get(i));
+            }
+        });
+    }
+
+    private void settle(Portion portion, Location location) {
+        if (!(location instanceof Location.Here here)) {
+            fail(portion, location.error());
+        } else if (portion.cursor.offset < here.startOffset() || portion.cursor.offset > here.nextOffset()) {
+            fail(portion, Errors.OFFSET_OUT_OF_RANGE);
+        } else {
+            session.enqueue(portion.cursor);
+        }
+    }
+
+    private void fail(Portion portion, Errors error) {
+        portion.error = error;
+        portion.discardRecords();
+        portion.startOffset = -1;
+        portion.nextOffset = -1;
+        due = true;
+    }
+
+    private <T> void await(CompletableFuture<T> future, Consumer<T> then) {
+        become(State.BUSY);
+        future.whenCompleteAsync(
+                (result, failure) -> {
+                    if (state != State.BUSY) {
+                        return;
+                    }
+                    if (failure == null) {
+                        then.accept(result);
+                        look();
+                    } else {
+                        abandon();
+                        exchange.dismissClient();
+                    }
+                },
+                loop);
+    }
+
+    private void answer() {
+        var response = FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
+        // Whatever was not quietly at its end is looked at again next time, starting with those that got nothing.
+        for (Portion portion : portions) {
+            portion.cursor.toldStartOffset = portion.startOffset;
+            portion.cursor.toldNextOffset = portion.nextOffset;
+            if (portion.records == null
+                    && (portion.error != Errors.NONE || portion.nextOffset != portion.cursor.offset)) {
+                session.enqueue(portion.cursor);
+            }
+        }
+        for (Portion portion : portions) {
+            if (portion.records != null) {
+                session.enqueue(portion.cursor);
+            }
+        }
+        end();
+        exchange.reply(response);
+    }
+
+    private void end() {
+        become(State.ENDED);
+        deadline.cancel();
+        harvest.close();
+        portions.forEach(portion -> portion.cursor.portion = null);
+        session.pollEnded(keepCursors);
+    }
+
+    private void setDeadline(int millis) {
+        deadlineSet = true;
+        loop.alarms().set(deadline, millis);
+    }
+
+    private void become(State next) {
+        if ((state == State.PARKED) != (next == State.PARKED)) {
+            session.watches.parkedFetches.add(next == State.PARKED ? 1 : -1);
+        }
+        state = next;
+    }
+}

@@ -1,0 +1,200 @@
+package quire.kafka.fetch;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FetchMetadata;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.PartitionRef;
+import quire.kafka.net.Codec;
+import quire.kafka.net.Endpoint;
+import quire.kafka.net.Exchange;
+
+/**
+ * The partitions that one connection fetches (KIP-227).
+ *
+ * <p>A session lives and dies with its connection, so it needs no lock and no eviction, and nobody else can name it.
+ * Clients start a new one after reconnecting anyway. The cursors are kept even for a client that uses no session, since
+ * its next request nearly always lists the same partitions.
+ */
+final class Session implements Endpoint {
+    /** Every connection may keep this many cursors. More come from an allowance that the node's connections share. */
+    private static final int FREE_CURSORS = 16;
+
+    final Directory directory;
+    final Watches watches;
+    private final AtomicLong spareCursors;
+    private Map<PartitionRef, Cursor> cursors = new HashMap<>(2);
+    /** The cursors that may have something to report, longest waiting first. */
+    private Queue<Cursor> queue = new ArrayDeque<>(2);
+
+    private int id = FetchMetadata.INVALID_SESSION_ID;
+    private int expectedEpoch;
+    private int generation;
+    private int borrowedCursors;
+    private @Nullable Poll poll;
+
+    Session(Directory directory, Watches watches, AtomicLong spareCursors) {
+        this.directory = directory;
+        this.watches = watches;
+        this.spareCursors = spareCursors;
+    }
+
+    @Override
+    public void serve(Exchange exchange, ByteBuffer body) {
+        FetchRequestData request = Codec.parse(new FetchRequestData(), body, exchange.version());
+        exchange.releaseRequest();
+        int epoch = request.sessionEpoch();
+        boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
+        Errors refusal = full ? Errors.NONE : checkContinuation(request);
+        if (refusal != Errors.NONE) {
+            exchange.reply(new FetchResponseData().setErrorCode(refusal.code()));
+            return;
+        }
+        if (full) {
+            restart(request);
+        } else {
+            update(request);
+        }
+        expectedEpoch = FetchMetadata.nextEpoch(epoch);
+        boolean affordable = settleBorrowing();
+        if (!affordable && !full) {
+            clear();
+            exchange.reply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
+            return;
+        }
+        if (!affordable) {
+            id = FetchMetadata.INVALID_SESSION_ID;
+        }
+        poll = new Poll(this, exchange, request, id, full, affordable);
+        poll.start();
+    }
+
+    private Errors checkContinuation(FetchRequestData request) {
+        if (id == FetchMetadata.INVALID_SESSION_ID || request.sessionId() != id) {
+            return Errors.FETCH_SESSION_ID_NOT_FOUND;
+        }
+        return request.sessionEpoch() == expectedEpoch ? Errors.NONE : Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+
+    private void restart(FetchRequestData request) {
+        id = request.sessionEpoch() == FetchMetadata.INITIAL_EPOCH
+                ? ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)
+                : FetchMetadata.INVALID_SESSION_ID;
+        generation++;
+        // The client chose the order, and rotates it to be fair to its partitions.
+        queue.forEach(cursor -> cursor.queued = false);
+        queue.clear();
+        listPartitions(request);
+        if (queue.size() < cursors.size()) {
+            cursors.values().removeIf(cursor -> cursor.generation != generation && retire(cursor));
+        }
+    }
+
+    private void update(FetchRequestData request) {
+        listPartitions(request);
+        for (var topic : request.forgottenTopicsData()) {
+            for (int index : topic.partitions()) {
+                Cursor cursor = cursors.remove(new PartitionRef(topic.topic(), topic.topicId(), index));
+                if (cursor != null) {
+                    retire(cursor);
+                }
+            }
+        }
+    }
+
+    private void listPartitions(FetchRequestData request) {
+        for (var topic : request.topics()) {
+            for (var wanted : topic.partitions()) {
+                var partition = new PartitionRef(topic.topic(), topic.topicId(), wanted.partition());
+                Cursor cursor = cursors.get(partition);
+                if (cursor == null) {
+                    cursor = new Cursor(this, partition);
+                    cursors.put(partition, cursor);
+                }
+                cursor.offset = wanted.fetchOffset();
+                cursor.maxBytes = Math.max(0, wanted.partitionMaxBytes());
+                cursor.leaderEpoch = wanted.currentLeaderEpoch();
+                cursor.generation = generation;
+                enqueue(cursor);
+            }
+        }
+    }
+
+    private boolean retire(Cursor cursor) {
+        watches.detach(cursor);
+        cursor.forgotten = true;
+        return true;
+    }
+
+    /** Returns false if the node can't spare the memory to keep these cursors. */
+    private boolean settleBorrowing() {
+        int more = Math.max(0, cursors.size() - FREE_CURSORS) - borrowedCursors;
+        borrowedCursors += more;
+        return more == 0 || spareCursors.addAndGet(-more) >= 0 || more < 0;
+    }
+
+    void enqueue(Cursor cursor) {
+        if (!cursor.queued) {
+            cursor.queued = true;
+            queue.add(cursor);
+        }
+    }
+
+    @Nullable
+    Cursor nextQueued() {
+        for (Cursor cursor; (cursor = queue.poll()) != null; ) {
+            cursor.queued = false;
+            if (!cursor.forgotten) {
+                return cursor;
+            }
+        }
+        return null;
+    }
+
+    /** Something has happened to the cursor's partition. */
+    void wake(Cursor cursor) {
+        enqueue(cursor);
+        if (poll != null) {
+            poll.wake();
+        }
+    }
+
+    void pollEnded(boolean keepCursors) {
+        poll = null;
+        if (!keepCursors) {
+            clear();
+        }
+    }
+
+    @Override
+    public void hurry() {
+        if (poll != null) {
+            poll.hurry();
+        }
+    }
+
+    @Override
+    public void closed() {
+        if (poll != null) {
+            poll.abandon();
+        }
+        clear();
+    }
+
+    private void clear() {
+        cursors.values().forEach(this::retire);
+        cursors = new HashMap<>(2);
+        queue = new ArrayDeque<>(2);
+        id = FetchMetadata.INVALID_SESSION_ID;
+        settleBorrowing();
+    }
+}

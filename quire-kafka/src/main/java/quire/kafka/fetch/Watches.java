@@ -1,0 +1,128 @@
+package quire.kafka.fetch;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.net.Counter;
+import quire.kafka.net.Loop;
+import quire.model.Topic;
+
+/** The partitions that one loop's consumers follow. The engine's thread only looks one up, and takes no lock. */
+final class Watches {
+    final Counter parkedFetches = new Counter();
+
+    private final Loop loop;
+    private final Map<Long, Watch> byPartition = new ConcurrentHashMap<>();
+    private final Int2ObjectMap<Set<Watch>> byJournal = new Int2ObjectOpenHashMap<>();
+
+    /** One partition's cursors. */
+    static final class Watch implements Runnable {
+        final long partitionId;
+        private final int journal;
+        private @Nullable Cursor first;
+        /** Set by a cursor that has caught up, and cleared by the next commit, so that a burst posts it once. */
+        private volatile boolean armed;
+
+        private Watch(long partitionId, int journal) {
+            this.partitionId = partitionId;
+            this.journal = journal;
+        }
+
+        /** Must come before reading the partition's end, or a commit between the two would go unnoticed. */
+        void arm() {
+            if (!armed) {
+                armed = true;
+            }
+        }
+
+        @Override
+        public void run() {
+            for (Cursor cursor = first; cursor != null; cursor = cursor.nextWatcher) {
+                cursor.session.wake(cursor);
+            }
+        }
+    }
+
+    Watches(Loop loop) {
+        this.loop = loop;
+    }
+
+    /** Partition ids differ mostly in their high bits, which a hash table would ignore. The mixing is one to one. */
+    static Long keyOf(long partitionId) {
+        return HashCommon.mix(partitionId);
+    }
+
+    Watch attach(Cursor cursor, Topic topic, int index) {
+        long partitionId = topic.partitionId(index);
+        if (cursor.watch != null && cursor.watch.partitionId == partitionId) {
+            return cursor.watch;
+        }
+        detach(cursor);
+        Watch watch =
+                byPartition.computeIfAbsent(keyOf(partitionId), _ -> new Watch(partitionId, topic.journalOf(index)));
+        if (watch.first == null) {
+            byJournal.computeIfAbsent(watch.journal, _ -> new HashSet<>()).add(watch);
+        } else {
+            watch.first.previousWatcher = cursor;
+        }
+        cursor.nextWatcher = watch.first;
+        watch.first = cursor;
+        cursor.watch = watch;
+        return watch;
+    }
+
+    void detach(Cursor cursor) {
+        Watch watch = cursor.watch;
+        if (watch == null) {
+            return;
+        }
+        if (cursor.previousWatcher == null) {
+            watch.first = cursor.nextWatcher;
+        } else {
+            cursor.previousWatcher.nextWatcher = cursor.nextWatcher;
+        }
+        if (cursor.nextWatcher != null) {
+            cursor.nextWatcher.previousWatcher = cursor.previousWatcher;
+        }
+        cursor.watch = null;
+        cursor.previousWatcher = null;
+        cursor.nextWatcher = null;
+        if (watch.first == null) {
+            byPartition.remove(keyOf(watch.partitionId));
+            byJournal.get(watch.journal).remove(watch);
+        }
+    }
+
+    /** On the engine's thread. */
+    void committed(Long key) {
+        Watch watch = byPartition.get(key);
+        if (watch != null && watch.armed) {
+            watch.armed = false;
+            loop.execute(watch);
+        }
+    }
+
+    /** On the engine's thread. */
+    void leadershipChanged(int journal) {
+        loop.execute(
+                () -> List.copyOf(byJournal.getOrDefault(journal, Set.of())).forEach(Watch::run));
+    }
+
+    /** On the engine's thread. */
+    void deleted(Topic topic) {
+        loop.execute(() -> {
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                Watch watch = byPartition.get(keyOf(topic.partitionId(index)));
+                if (watch != null) {
+                    watch.run();
+                }
+            }
+        });
+    }
+}

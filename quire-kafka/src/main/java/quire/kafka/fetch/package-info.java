@@ -1,0 +1,9 @@
+/**
+ * The read path: long polls and fetch sessions.
+ *
+ * <p>A connection has one {@link quire.kafka.fetch.Session} of {@link quire.kafka.fetch.Cursor}s, which outlive each
+ * request. A cursor that has caught up is looked at again only when the engine reports news of its partition, so the
+ * cost of a fetch follows the partitions that changed, not those that it covers. All of it belongs to the connection's
+ * loop, except the entry points marked for the engine's thread.
+ */
+package quire.kafka.fetch;

@@ -1,0 +1,131 @@
+package quire.kafka.net;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.KafkaConfig;
+import quire.kafka.KafkaStats;
+
+/** The listening socket and the event loops behind it. */
+public final class ClientPort {
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final int PAGE_BYTES = 8192;
+    /** Chunks of 4 MiB, the least that a loop takes from the system. */
+    private static final int PAGES_PER_CHUNK_LOG2 = 9;
+
+    private final KafkaConfig config;
+    private final BooleanSupplier admitsClients;
+    private final EventLoopGroup group;
+    private final PooledByteBufAllocator allocator;
+    private final Map<EventExecutor, Loop> loops = new LinkedHashMap<>();
+    private @Nullable Channel listener;
+
+    public ClientPort(KafkaConfig config, BooleanSupplier admitsClients) {
+        this.config = config;
+        this.admitsClients = admitsClients;
+        group = new MultiThreadIoEventLoopGroup(
+                config.threads(),
+                new DefaultThreadFactory("kafka", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        allocator =
+                new PooledByteBufAllocator(true, 0, config.threads(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
+        group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config)));
+    }
+
+    public List<Loop> loops() {
+        return List.copyOf(loops.values());
+    }
+
+    public void open(Routes routes) throws IOException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(group)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.ALLOCATOR, allocator)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        accept(channel, routes);
+                    }
+                })
+                .bind(config.bindHost(), config.port())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            close();
+            String reason = Objects.requireNonNullElse(bound.cause().getMessage(), "no such address");
+            throw new IOException(
+                    "cannot listen for clients on %s:%d: %s".formatted(config.bindHost(), config.port(), reason),
+                    bound.cause());
+        }
+        listener = bound.channel();
+    }
+
+    private void accept(SocketChannel channel, Routes routes) {
+        if (admitsClients.getAsBoolean()) {
+            Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
+            channel.pipeline().addLast(new Connection(channel, loop, routes));
+        } else {
+            channel.close();
+        }
+    }
+
+    /** Closes every connection once it has had the replies that are ready. */
+    public CompletableFuture<Void> dismissClients() {
+        return CompletableFuture.allOf(
+                loops.values().stream().map(Loop::dismissClients).toArray(CompletableFuture[]::new));
+    }
+
+    public KafkaStats stats(long parkedFetches) {
+        return new KafkaStats(
+                sum(loop -> loop.counters.connections.get()),
+                sum(loop -> loop.requests.waitingConnections()),
+                parkedFetches,
+                sum(loop -> loop.requests.usedBytes()),
+                sum(loop -> loop.replies().usedBytes()),
+                sum(loop -> loop.counters.requests.get()),
+                sum(loop -> loop.counters.bytesIn.get()),
+                sum(loop -> loop.counters.bytesOut.get()),
+                sum(loop -> loop.counters.dropped.get()));
+    }
+
+    private long sum(ToLongFunction<Loop> figure) {
+        return loops.values().stream().mapToLong(figure).sum();
+    }
+
+    public void close() {
+        if (listener != null) {
+            listener.close().awaitUninterruptibly(100);
+        }
+        dismissClients()
+                .completeOnTimeout(null, Connection.FAREWELL_MILLIS + 100, TimeUnit.MILLISECONDS)
+                .join();
+        group.shutdownGracefully(0, 200, TimeUnit.MILLISECONDS).awaitUninterruptibly(300);
+        loops.values().forEach(Loop::stopHelpers);
+    }
+}

@@ -1,0 +1,20 @@
+package quire.kafka.net;
+
+import java.nio.ByteBuffer;
+
+/** One API's end of one connection. It is made when first needed, and called on the connection's loop. */
+public interface Endpoint {
+    /**
+     * Starts a request, and sees to it that the exchange is finished exactly once. Throwing means that the request is
+     * malformed and nothing was started; it closes the connection.
+     *
+     * @param body valid only during the call
+     */
+    void serve(Exchange exchange, ByteBuffer body);
+
+    /** A request that is waiting by choice should stop, since later replies or a close are waiting for it. */
+    default void hurry() {}
+
+    /** The connection is gone. Unfinished exchanges must still be finished. */
+    default void closed() {}
+}

@@ -1,0 +1,93 @@
+package quire.kafka.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+
+/**
+ * What a connection has sent and we have not yet started. Usually nothing: whole requests are served straight from the
+ * buffer that they were read into, so an idle connection holds no buffer.
+ *
+ * <pre>
+ * byte size field
+ *    0    4 length      of what follows
+ *    4    2 apiKey
+ *    6    2 apiVersion
+ *    8    . the rest of the header, then the body
+ * </pre>
+ */
+final class Inbox {
+    static final int PREFIX_BYTES = 8;
+    private static final int LENGTH_BYTES = 4;
+
+    private final ByteBufAllocator allocator;
+    private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+    /** Whether {@link #bytes} was sized for a read rather than for what it holds. */
+    private boolean oversized;
+
+    Inbox(ByteBufAllocator allocator) {
+        this.allocator = allocator;
+    }
+
+    void add(ByteBuf more) {
+        if (bytes.isReadable()) {
+            bytes.writeBytes(more);
+            more.release();
+        } else {
+            bytes.release();
+            bytes = more;
+            oversized = true;
+        }
+    }
+
+    int size() {
+        return bytes.readableBytes();
+    }
+
+    int frameBytes() {
+        return bytes.getInt(bytes.readerIndex());
+    }
+
+    short apiKey() {
+        return bytes.getShort(bytes.readerIndex() + 4);
+    }
+
+    short apiVersion() {
+        return bytes.getShort(bytes.readerIndex() + 6);
+    }
+
+    boolean hasLength() {
+        return size() >= LENGTH_BYTES;
+    }
+
+    /** How much of the next frame has yet to arrive. Its length must have been checked. */
+    int missingBytes() {
+        return Math.max(0, LENGTH_BYTES + frameBytes() - size());
+    }
+
+    /** Valid until the next call that changes this inbox. */
+    ByteBuffer takeFrame() {
+        int length = frameBytes();
+        ByteBuffer frame = bytes.nioBuffer(bytes.readerIndex() + LENGTH_BYTES, length);
+        bytes.skipBytes(LENGTH_BYTES + length);
+        return frame;
+    }
+
+    /** Keeps only what is unread, with room for so many bytes more. */
+    void shrink(int roomBytes) {
+        if (!bytes.isReadable()) {
+            clear();
+        } else if (oversized || bytes.readerIndex() > size() || bytes.writableBytes() < roomBytes) {
+            ByteBuf fitted = allocator.directBuffer(size() + roomBytes).writeBytes(bytes);
+            bytes.release();
+            bytes = fitted;
+            oversized = false;
+        }
+    }
+
+    void clear() {
+        bytes.release();
+        bytes = Unpooled.EMPTY_BUFFER;
+    }
+}

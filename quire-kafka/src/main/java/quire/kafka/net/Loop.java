@@ -1,0 +1,170 @@
+package quire.kafka.net;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.kafka.KafkaConfig;
+
+/**
+ * One event loop, with its share of the memory and the connections that it serves.
+ *
+ * <p>It works in turns: first all the mail from other threads, then one write for each connection that has replies. So
+ * a commit that completes a thousand requests costs one wake-up, and a pipelining client one system call.
+ */
+public final class Loop implements Executor {
+    private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
+    private static final int MAIL_PER_TURN = 4096;
+
+    static final class Counters {
+        final Counter connections = new Counter();
+        final Counter requests = new Counter();
+        final Counter bytesIn = new Counter();
+        final Counter bytesOut = new Counter();
+        final Counter dropped = new Counter();
+    }
+
+    final Counters counters = new Counters();
+    final RequestMemory requests;
+    final KafkaConfig config;
+
+    private final EventLoop eventLoop;
+    private final ByteBufAllocator allocator;
+    private final ReplyMemory replies;
+    private final Alarms alarms;
+    private final Helper background;
+    private final Helper inspector;
+    private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnScheduled = new AtomicBoolean();
+    private final Runnable turn = this::turn;
+    private final Queue<Connection> needAttention = new ArrayDeque<>();
+    private final Set<Connection> connections = new HashSet<>();
+    private boolean inTurn;
+    private long seconds;
+
+    Loop(EventLoop eventLoop, ByteBufAllocator allocator, KafkaConfig config) {
+        this.eventLoop = eventLoop;
+        this.allocator = allocator;
+        this.config = config;
+        requests = new RequestMemory(config.memoryBytes() / config.threads());
+        replies = new ReplyMemory(config.memoryBytes() / config.threads());
+        alarms = new Alarms(eventLoop);
+        background = new Helper("kafka-background", replies::isExhausted);
+        inspector = new Helper("kafka-inspector", () -> false);
+        eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Any thread may call this. */
+    @Override
+    public void execute(Runnable task) {
+        mailbox.add(task);
+        scheduleTurn();
+    }
+
+    public ByteBufAllocator allocator() {
+        return allocator;
+    }
+
+    public ReplyMemory replies() {
+        return replies;
+    }
+
+    public Alarms alarms() {
+        return alarms;
+    }
+
+    /** Builds large replies, one at a time, and only while there is memory for them. */
+    public Helper background() {
+        return background;
+    }
+
+    /** Checks batches that inflate too far to be checked on the loop. Apart, so that writes never wait for reports. */
+    public Executor inspector() {
+        return inspector;
+    }
+
+    /** A clock for deadlines that costs nothing to read, and stands still while this process does. */
+    long seconds() {
+        return seconds;
+    }
+
+    void add(Connection connection) {
+        connections.add(connection);
+        counters.connections.add(1);
+    }
+
+    void remove(Connection connection) {
+        connections.remove(connection);
+        counters.connections.add(-1);
+    }
+
+    void attendSoon(Connection connection) {
+        needAttention.add(connection);
+        if (!inTurn) {
+            scheduleTurn();
+        }
+    }
+
+    CompletableFuture<Void> dismissClients() {
+        return CompletableFuture.supplyAsync(() -> List.copyOf(connections), this)
+                .thenComposeAsync(
+                        all -> CompletableFuture.allOf(
+                                all.stream().map(Connection::dismiss).toArray(CompletableFuture[]::new)),
+                        this);
+    }
+
+    void stopHelpers() {
+        background.stop();
+        inspector.stop();
+    }
+
+    private void scheduleTurn() {
+        if (!turnScheduled.get() && turnScheduled.compareAndSet(false, true)) {
+            try {
+                eventLoop.execute(turn);
+            } catch (RejectedExecutionException _) {
+                // The server has closed, and nobody is left to answer.
+            }
+        }
+    }
+
+    private void turn() {
+        inTurn = true;
+        try {
+            Runnable task;
+            for (int i = 0; i < MAIL_PER_TURN && (task = mailbox.poll()) != null; i++) {
+                task.run();
+            }
+            for (int i = needAttention.size(); i > 0; i--) {
+                needAttention.remove().attend();
+            }
+        } catch (RuntimeException e) {
+            LOG.error("A task failed on a Kafka event loop. Other requests are unaffected.", e);
+        } finally {
+            inTurn = false;
+            turnScheduled.set(false);
+        }
+        if (!mailbox.isEmpty() || !needAttention.isEmpty()) {
+            scheduleTurn();
+        }
+    }
+
+    private void enforceDeadlines() {
+        seconds++;
+        connections.stream()
+                .filter(Connection::isOverdue)
+                .toList()
+                .forEach(connection -> connection.drop("it was silent, or read nothing, for too long"));
+    }
+}

@@ -1,0 +1,114 @@
+package quire.kafka.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** A connection's requests in the order that they came, and their replies on the way to the socket. */
+final class Outbox {
+    /** No more requests start while the client has this much to read. */
+    private static final int BACKLOG_BYTES = 256 << 10;
+
+    private final Channel channel;
+    private final Loop loop;
+    private final Runnable onDrained;
+    private final Queue<Exchange> exchanges = new ArrayDeque<>(2);
+    private int finishedCount;
+    private long encodedBytes;
+    private long bytesInSocket;
+    private long lastProgressSeconds;
+    private boolean flushing;
+
+    /** @param onDrained called when the socket takes a write that it couldn't take at once */
+    Outbox(Channel channel, Loop loop, Runnable onDrained) {
+        this.channel = channel;
+        this.loop = loop;
+        this.onDrained = onDrained;
+    }
+
+    void expect(Exchange exchange) {
+        exchanges.add(exchange);
+    }
+
+    void finished(Exchange exchange) {
+        finishedCount++;
+        Reply reply = exchange.encodedReply();
+        if (reply != null) {
+            charge(reply.sizeBytes);
+        }
+    }
+
+    /** Sends, in one write, every reply that no unfinished request precedes. */
+    void flush() {
+        ChannelFuture last = null;
+        long bytes = 0;
+        while (!exchanges.isEmpty() && exchanges.element().isFinished()) {
+            Exchange exchange = exchanges.remove();
+            exchange.lane.unanswered--;
+            finishedCount--;
+            Reply reply = exchange.encodedReply();
+            if (reply != null) {
+                bytes += reply.sizeBytes;
+                for (ByteBuf piece : reply.pieces) {
+                    last = channel.write(piece);
+                }
+            }
+        }
+        if (bytes > 0) {
+            send(Objects.requireNonNull(last), bytes);
+        }
+    }
+
+    private void send(ChannelFuture last, long bytes) {
+        if (bytesInSocket == 0) {
+            lastProgressSeconds = loop.seconds();
+        }
+        bytesInSocket += bytes;
+        flushing = true;
+        channel.flush();
+        if (last.isDone()) {
+            sent(bytes);
+        } else {
+            last.addListener(_ -> sent(bytes));
+        }
+        flushing = false;
+    }
+
+    private void sent(long bytes) {
+        bytesInSocket -= bytes;
+        charge(-bytes);
+        loop.counters.bytesOut.add(bytes);
+        lastProgressSeconds = loop.seconds();
+        if (!flushing) {
+            onDrained.run();
+        }
+    }
+
+    private void charge(long bytes) {
+        encodedBytes += bytes;
+        loop.replies().add(bytes);
+    }
+
+    /** The unfinished request that finished ones are waiting behind. Call after {@link #flush}. */
+    @Nullable
+    Exchange blocker() {
+        return finishedCount > 0 ? exchanges.peek() : null;
+    }
+
+    boolean isBacklogged() {
+        return encodedBytes > BACKLOG_BYTES;
+    }
+
+    boolean isEmpty() {
+        return exchanges.isEmpty() && bytesInSocket == 0;
+    }
+
+    /** How long the client has left a write unread. */
+    long stalledSeconds() {
+        return bytesInSocket == 0 ? 0 : loop.seconds() - lastProgressSeconds;
+    }
+}

@@ -1,0 +1,29 @@
+package quire.kafka.net;
+
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiKeys;
+import quire.kafka.ApiHandler;
+
+/**
+ * An API that the server advertises, and its limits.
+ *
+ * @param maxUnanswered a connection's next request of this kind waits, unread, while so many are unanswered
+ */
+public record Route(
+        ApiKeys key,
+        short minVersion,
+        short maxVersion,
+        int maxFrameBytes,
+        int maxUnanswered,
+        Function<Loop, Endpoint> endpoints) {
+
+    public static Route to(ApiHandler handler) {
+        Endpoint endpoint = new HandlerEndpoint(handler);
+        return new Route(
+                handler.key(), handler.minVersion(), handler.maxVersion(), handler.maxFrameBytes(), 256, _ -> endpoint);
+    }
+
+    boolean serves(short version) {
+        return version >= minVersion && version <= maxVersion;
+    }
+}

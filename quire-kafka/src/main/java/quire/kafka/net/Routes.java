@@ -1,0 +1,73 @@
+package quire.kafka.net;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/** Every API that the server offers. It answers ApiVersions itself, and refuses whatever isn't offered. */
+public final class Routes {
+    /** Version 5 asks the broker to check the cluster and node that the client expects. */
+    private static final short LATEST_API_VERSIONS = 4;
+
+    private final Map<ApiKeys, Route> byKey = new EnumMap<>(ApiKeys.class);
+    private final List<ApiVersion> advertised = new ArrayList<>();
+    private final ApiVersionsResponseData versions;
+    private final ApiVersionsResponseData versionsForNewerClient;
+    private final Route refusal = new Route(ApiKeys.API_VERSIONS, (short) 0, (short) 0, 64 << 10, 1, _ -> this::refuse);
+
+    public Routes(List<Route> routes) {
+        routes.forEach(this::add);
+        add(new Route(ApiKeys.API_VERSIONS, (short) 0, LATEST_API_VERSIONS, 64 << 10, 16, _ -> this::listVersions));
+        versions = versions(Errors.NONE);
+        versionsForNewerClient = versions(Errors.UNSUPPORTED_VERSION);
+    }
+
+    private void add(Route route) {
+        if (byKey.put(route.key(), route) != null) {
+            throw new IllegalArgumentException(route.key() + " has two handlers");
+        }
+        // Unless Produce is advertised from version 0, librdkafka silently stops compressing.
+        advertised.add(new ApiVersion()
+                .setApiKey(route.key().id)
+                .setMinVersion(route.key() == ApiKeys.PRODUCE ? 0 : route.minVersion())
+                .setMaxVersion(route.maxVersion()));
+    }
+
+    /** @throws IllegalArgumentException if Kafka has no such API */
+    Route find(short key, short version) {
+        Route route = byKey.get(ApiKeys.forId(key));
+        return route != null && route.serves(version) ? route : refusal;
+    }
+
+    private ApiVersionsResponseData versions(Errors error) {
+        ApiVersionsResponseData response = new ApiVersionsResponseData().setErrorCode(error.code());
+        advertised.forEach(api -> response.apiKeys().add(api.duplicate()));
+        return response;
+    }
+
+    private void listVersions(Exchange exchange, ByteBuffer unusedBody) {
+        exchange.reply(versions);
+    }
+
+    private void refuse(Exchange exchange, ByteBuffer body) {
+        ApiKeys key = exchange.header().apiKey();
+        if (key == ApiKeys.API_VERSIONS) {
+            // Version 0 is the one that every client can read, and it tells a newer one what to fall back to.
+            exchange.reply(versionsForNewerClient, (short) 0);
+            return;
+        }
+        var reason = new UnsupportedVersionException(
+                "Quire does not support version %d of %s".formatted(exchange.version(), key.name));
+        if (!key.isVersionSupported(exchange.version())) {
+            throw reason;
+        }
+        exchange.reply(Codec.errorReply(exchange.header(), body, reason));
+    }
+}

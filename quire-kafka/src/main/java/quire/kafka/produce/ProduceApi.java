@@ -1,0 +1,44 @@
+package quire.kafka.produce;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import quire.kafka.cluster.Directory;
+import quire.kafka.net.Codec;
+import quire.kafka.net.Endpoint;
+import quire.kafka.net.Exchange;
+import quire.kafka.net.Route;
+
+/** One connection's Produce requests. */
+public final class ProduceApi implements Endpoint {
+    /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
+    private static final int MAX_FRAME_BYTES = 32 << 20;
+
+    private static final int MAX_FIELDS = 250_000;
+    /** librdkafka sends a request for each partition, and all of them should share a commit. */
+    private static final int MAX_UNANSWERED = 4096;
+
+    private final Directory directory;
+    private final RefusedBatches refused = new RefusedBatches();
+
+    private ProduceApi(Directory directory) {
+        this.directory = directory;
+    }
+
+    public static Route route(Directory directory) {
+        ApiKeys key = ApiKeys.PRODUCE;
+        return new Route(
+                key,
+                key.oldestVersion(),
+                key.latestVersion(false),
+                MAX_FRAME_BYTES,
+                MAX_UNANSWERED,
+                _ -> new ProduceApi(directory));
+    }
+
+    @Override
+    public void serve(Exchange exchange, ByteBuffer body) {
+        ProduceRequestData request = Codec.parse(new ProduceRequestData(), body, exchange.version(), MAX_FIELDS);
+        new ProduceCall(exchange, request, directory, refused).start();
+    }
+}

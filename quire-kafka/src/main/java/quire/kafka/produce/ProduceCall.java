@@ -1,0 +1,264 @@
+package quire.kafka.produce;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+import quire.broker.AppendResult;
+import quire.broker.Broker;
+import quire.broker.Outcome;
+import quire.kafka.InternalTopics;
+import quire.kafka.batch.BatchValidator;
+import quire.kafka.batch.Inflation;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Location;
+import quire.kafka.cluster.PartitionRef;
+import quire.kafka.net.Exchange;
+import quire.model.NodeInfo;
+
+/**
+ * One Produce request: validate, locate, append, answer.
+ *
+ * <p>Usually the first three happen at once on the loop. When one must wait, for the inspector or for a sync, the
+ * connection's later requests wait too, so batches always reach the engine in the order that they were sent.
+ */
+final class ProduceCall {
+    /** About a fifth of a millisecond of decompression. */
+    private static final int INFLATION_ON_LOOP_BYTES = 256 << 10;
+
+    private static final int FIRST_VERSION_WITH_HINTS = 10;
+
+    private final Exchange exchange;
+    private final Directory directory;
+    private final RefusedBatches refused;
+    private final boolean wantsReply;
+    private final ProduceResponseData response = new ProduceResponseData();
+    private final List<Write> writes = new ArrayList<>(1);
+    /** One for each append, and one for the loop until it has made them all. */
+    private final AtomicInteger unfinished = new AtomicInteger(1);
+
+    private int validated;
+    private boolean holdingOthers;
+
+    /** One partition's batch. */
+    private final class Write implements Consumer<AppendResult> {
+        final PartitionRef partition;
+        final PartitionProduceResponse answer;
+        /** Null once refused or handed to the engine. */
+        byte @Nullable [] batch;
+
+        Errors error = Errors.NONE;
+
+        Write(PartitionRef partition) {
+            this.partition = partition;
+            answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
+        }
+
+        void refuse(Errors reason, @Nullable String message) {
+            batch = null;
+            error = reason;
+            answer.setErrorMessage(message);
+        }
+
+        void refuse(ApiException reason) {
+            refuse(Errors.forException(reason), reason.getMessage());
+        }
+
+        /** On the engine's thread. */
+        @Override
+        public void accept(AppendResult result) {
+            error = errorFor(result.outcome(), partition);
+            answer.setBaseOffset(result.baseOffset()).setLogStartOffset(result.startOffset());
+            if (result.outcome() == Outcome.DISK_FULL) {
+                answer.setErrorMessage("A disk of this partition's journal is nearly full.");
+            }
+            if (unfinished.decrementAndGet() == 0) {
+                exchange.loop().execute(ProduceCall.this::answer);
+            }
+        }
+    }
+
+    /** Copies the batches out of the request, whose buffer is about to be reused. */
+    ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, RefusedBatches refused) {
+        this.exchange = exchange;
+        this.directory = directory;
+        this.refused = refused;
+        wantsReply = request.acks() != 0;
+        for (var topic : request.topicData()) {
+            var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
+            response.responses().add(answers);
+            for (var data : topic.partitionData()) {
+                Write write = new Write(new PartitionRef(topic.name(), topic.topicId(), data.index()));
+                writes.add(write);
+                answers.partitionResponses().add(write.answer);
+                if (request.acks() < -1 || request.acks() > 1) {
+                    write.refuse(Errors.INVALID_REQUIRED_ACKS, null);
+                } else {
+                    copyBatch(data.records(), write);
+                }
+            }
+        }
+    }
+
+    private static void copyBatch(@Nullable BaseRecords records, Write write) {
+        try {
+            write.batch = BatchValidator.copyOf(
+                    records instanceof MemoryRecords memory ? memory.buffer() : ByteBuffer.allocate(0));
+        } catch (ApiException e) {
+            write.refuse(e);
+        }
+    }
+
+    void start() {
+        if (validate(new Inflation(INFLATION_ON_LOOP_BYTES), false)) {
+            locate();
+            return;
+        }
+        holdOthersBack();
+        exchange.loop().inspector().execute(() -> {
+            validate(new Inflation(Inflation.MAX_BYTES), true);
+            exchange.loop().execute(this::locate);
+        });
+    }
+
+    /** Returns false if it stopped for want of a larger allowance. */
+    private boolean validate(Inflation inflation, boolean lastChance) {
+        for (; validated < writes.size(); validated++) {
+            Write write = writes.get(validated);
+            try {
+                if (write.batch != null) {
+                    BatchValidator.validate(write.batch, inflation);
+                }
+            } catch (ApiException e) {
+                if (inflation.isSpent() && !lastChance) {
+                    return false;
+                }
+                write.refuse(e);
+            }
+        }
+        return true;
+    }
+
+    private void locate() {
+        if (appendAll(null)) {
+            return;
+        }
+        holdOthersBack();
+        directory.sync().thenAcceptAsync(this::appendAll, exchange.loop());
+    }
+
+    /**
+     * @param synced null if no sync has been tried
+     * @return false if it stopped at a partition that needs one
+     */
+    private boolean appendAll(@Nullable Boolean synced) {
+        for (Write write : writes) {
+            byte[] batch = write.batch;
+            if (batch == null) {
+                continue;
+            }
+            switch (directory.locate(write.partition, Directory.NO_EPOCH)) {
+                case Location.Here here -> append(write, batch, here);
+                case Location.Elsewhere(Errors error) -> refuseForNow(write, batch, error);
+                case Location.Unknown unknown -> {
+                    if (synced == null) {
+                        return false;
+                    }
+                    refuseForNow(write, batch, unknown.errorAfterSync(synced));
+                }
+            }
+        }
+        if (holdingOthers) {
+            exchange.letOthersStart();
+        }
+        if (unfinished.decrementAndGet() == 0) {
+            answer();
+        }
+        return true;
+    }
+
+    private void append(Write write, byte[] batch, Location.Here here) {
+        if (InternalTopics.contains(here.topic().name())) {
+            write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
+        } else if (refused.wouldOvertake(write.partition, batch)) {
+            write.refuse(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch was refused, and must be sent again first.");
+        } else {
+            write.batch = null;
+            unfinished.incrementAndGet();
+            directory.broker().append(here.topic(), here.index(), batch, Broker.ANY_OFFSET, write);
+        }
+    }
+
+    private void refuseForNow(Write write, byte[] batch, Errors error) {
+        refused.remember(write.partition, batch);
+        write.refuse(error, null);
+    }
+
+    private void holdOthersBack() {
+        holdingOthers = true;
+        exchange.holdOthersBack();
+    }
+
+    private void answer() {
+        boolean misdirected = false;
+        for (Write write : writes) {
+            if (write.error != Errors.NONE) {
+                write.answer.setErrorCode(write.error.code());
+                addHint(write);
+                misdirected |= write.error.exception() instanceof InvalidMetadataException;
+            }
+        }
+        if (wantsReply) {
+            exchange.reply(response);
+            return;
+        }
+        exchange.finishWithoutReply();
+        if (misdirected) {
+            // The only way to make a producer that reads no replies look for the leader again.
+            exchange.dismissClient();
+        }
+    }
+
+    private void addHint(Write write) {
+        Directory.LeaderHint hint = directory.hint(write.partition, write.error);
+        if (hint == null || exchange.version() < FIRST_VERSION_WITH_HINTS) {
+            return;
+        }
+        NodeInfo leader = hint.node();
+        write.answer.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(hint.epoch());
+        if (response.nodeEndpoints().find(leader.id()) == null) {
+            response.nodeEndpoints()
+                    .add(new NodeEndpoint()
+                            .setNodeId(leader.id())
+                            .setHost(leader.address().host())
+                            .setPort(leader.address().port())
+                            .setRack(Directory.rackOf(leader)));
+        }
+    }
+
+    private static Errors errorFor(Outcome outcome, PartitionRef partition) {
+        return switch (outcome) {
+            case OK -> Errors.NONE;
+            case NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case UNAVAILABLE -> Errors.NOT_ENOUGH_REPLICAS;
+            case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
+            case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
+            case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+            case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+            case UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
+        };
+    }
+}

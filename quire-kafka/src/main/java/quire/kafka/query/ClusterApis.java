@@ -1,0 +1,114 @@
+package quire.kafka.query;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.EndpointType;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;
+import org.apache.kafka.common.message.DescribeQuorumRequestData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.PartitionData;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.ReplicaState;
+import org.apache.kafka.common.message.DescribeQuorumResponseData.TopicData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import quire.kafka.ApiHandler;
+import quire.kafka.InternalTopics;
+import quire.kafka.QuorumView;
+import quire.kafka.cluster.Directory;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/** DescribeCluster and DescribeQuorum. */
+public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
+    private static final int MAX_FRAME_BYTES = 4096;
+
+    public List<ApiHandler> handlers() {
+        return List.of(
+                ApiHandler.of(
+                        ApiKeys.DESCRIBE_CLUSTER,
+                        DescribeClusterRequestData.class,
+                        MAX_FRAME_BYTES,
+                        (_, request) -> completedFuture(describeCluster(request))),
+                ApiHandler.of(
+                        ApiKeys.DESCRIBE_QUORUM,
+                        DescribeQuorumRequestData.class,
+                        MAX_FRAME_BYTES,
+                        (_, request) -> completedFuture(describeQuorum(request))));
+    }
+
+    /** The node that clients are told is the controller. Any node passes their commands on, so it need only be up. */
+    static int adminNode(Directory directory, Topology topology) {
+        NodeInfo controller = topology.node(directory.broker().controllerId());
+        return controller != null && controller.isRunning()
+                ? controller.id()
+                : directory.broker().nodeId();
+    }
+
+    private DescribeClusterResponseData describeCluster(DescribeClusterRequestData request) {
+        Topology topology = directory.topology();
+        var response = new DescribeClusterResponseData()
+                .setClusterId(directory.clusterId())
+                .setControllerId(adminNode(directory, topology));
+        if (request.endpointType() != EndpointType.BROKER.id()) {
+            return response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+                    .setErrorMessage("Quire's controllers are reached through its brokers.");
+        }
+        for (NodeInfo node : topology.nodes().values()) {
+            if (node.isRunning() || request.includeFencedBrokers()) {
+                response.brokers()
+                        .add(new DescribeClusterBroker()
+                                .setBrokerId(node.id())
+                                .setHost(node.address().host())
+                                .setPort(node.address().port())
+                                .setRack(Directory.rackOf(node))
+                                .setIsFenced(!node.isRunning()));
+            }
+        }
+        return response;
+    }
+
+    private DescribeQuorumResponseData describeQuorum(DescribeQuorumRequestData request) {
+        QuorumView view = quorum.get();
+        var response = new DescribeQuorumResponseData();
+        for (var topic : request.topics()) {
+            TopicData answers = new TopicData().setTopicName(topic.topicName());
+            response.topics().add(answers);
+            for (var partition : topic.partitions()) {
+                boolean isQuorum = topic.topicName().equals(InternalTopics.QUORUM) && partition.partitionIndex() == 0;
+                PartitionData answer = isQuorum
+                        ? describe(view)
+                        : new PartitionData().setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+                answers.partitions().add(answer.setPartitionIndex(partition.partitionIndex()));
+            }
+        }
+        for (NodeInfo node : directory.topology().nodes().values()) {
+            if (view.logEndByVoter().containsKey(node.id())) {
+                var voter = new DescribeQuorumResponseData.Node().setNodeId(node.id());
+                voter.listeners()
+                        .add(new DescribeQuorumResponseData.Listener()
+                                .setName("CONTROLLER")
+                                .setHost(node.address().host())
+                                .setPort(node.address().quorumPort()));
+                response.nodes().add(voter);
+            }
+        }
+        return response;
+    }
+
+    private static PartitionData describe(QuorumView view) {
+        PartitionData quorum = new PartitionData()
+                .setErrorCode((view.leaderId() < 0 ? Errors.NOT_LEADER_OR_FOLLOWER : Errors.NONE).code())
+                .setLeaderId(view.leaderId())
+                .setLeaderEpoch((int) view.term())
+                .setHighWatermark(view.commitIndex());
+        new TreeMap<>(view.logEndByVoter())
+                .forEach((voter, logEnd) -> quorum.currentVoters()
+                        .add(new ReplicaState().setReplicaId(voter).setLogEndOffset(logEnd)));
+        return quorum;
+    }
+}

@@ -1,0 +1,160 @@
+package quire.kafka.query;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Standing;
+import quire.kafka.admin.TopicAdmin;
+import quire.kafka.cluster.Directory;
+import quire.kafka.net.Codec;
+import quire.kafka.net.Endpoint;
+import quire.kafka.net.Exchange;
+import quire.kafka.net.Route;
+import quire.model.Topic;
+
+/** One connection's Metadata requests. */
+public final class MetadataApi implements Endpoint {
+    private static final int MAX_FRAME_BYTES = 4 << 20;
+    private static final int MAX_FIELDS = 500_000;
+    private static final int MAX_UNANSWERED = 8;
+    private static final int PARTITIONS_ON_LOOP = 1000;
+    private static final int ASKS_BEFORE_NUDGE = 3;
+    private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Directory directory;
+    private final TopicAdmin admin;
+    private int asksWhileAdrift;
+    private long lastAskNanos;
+
+    private MetadataApi(Directory directory, TopicAdmin admin) {
+        this.directory = directory;
+        this.admin = admin;
+    }
+
+    public static Route route(Directory directory, TopicAdmin admin) {
+        ApiKeys key = ApiKeys.METADATA;
+        return new Route(
+                key,
+                key.oldestVersion(),
+                key.latestVersion(false),
+                MAX_FRAME_BYTES,
+                MAX_UNANSWERED,
+                _ -> new MetadataApi(directory, admin));
+    }
+
+    @Override
+    public void serve(Exchange exchange, ByteBuffer body) {
+        exchange.handle(body, false, kept -> {
+            var request = Codec.parse(new MetadataRequestData(), kept, exchange.version(), MAX_FIELDS);
+            boolean all = request.topics() == null
+                    || (exchange.version() == 0 && request.topics().isEmpty());
+            return all ? describeAll(exchange) : describe(exchange, request);
+        });
+        if (keepsAskingWhileAdrift()) {
+            exchange.dismissClient();
+        }
+    }
+
+    /**
+     * Stock clients ask whichever node they are connected to, so only a close sends them to a better informed one. But
+     * a close also makes them ask again, and when the controller is down every node is adrift. So we close only on a
+     * client whose repeated questions show that our answers aren't working.
+     */
+    private boolean keepsAskingWhileAdrift() {
+        if (directory.broker().standing() != Standing.ADRIFT) {
+            asksWhileAdrift = 0;
+            return false;
+        }
+        long now = System.nanoTime();
+        asksWhileAdrift = now - lastAskNanos < REPEAT_NANOS ? asksWhileAdrift + 1 : 1;
+        lastAskNanos = now;
+        return asksWhileAdrift >= ASKS_BEFORE_NUDGE;
+    }
+
+    /** Syncs first, so that a listing has a topic that was just created through another node. */
+    private CompletableFuture<MetadataResponseData> describeAll(Exchange exchange) {
+        exchange.expectLargeReply();
+        return directory
+                .sync()
+                .thenApplyAsync(
+                        _ -> {
+                            List<Topic> topics = List.copyOf(directory.catalog().topics());
+                            MetadataReply reply = new MetadataReply(directory);
+                            topics.forEach(reply::add);
+                            return reply.response();
+                        },
+                        exchange.context().background());
+    }
+
+    private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {
+        List<MetadataRequestTopic> wanted = request.topics().stream().distinct().toList();
+        if (wanted.stream().allMatch(topic -> find(topic) != null)) {
+            return reply(exchange, wanted, true);
+        }
+        return directory
+                .sync()
+                .thenComposeAsync(
+                        synced -> synced && request.allowAutoTopicCreation()
+                                ? admin.createMentioned(missingNames(wanted))
+                                : CompletableFuture.completedFuture(synced),
+                        exchange.context().executor())
+                .thenComposeAsync(
+                        certain -> reply(exchange, wanted, certain),
+                        exchange.context().executor());
+    }
+
+    private CompletableFuture<MetadataResponseData> reply(
+            Exchange exchange, List<MetadataRequestTopic> wanted, boolean certain) {
+        List<@Nullable Topic> found = new ArrayList<>();
+        long partitions = 0;
+        for (MetadataRequestTopic each : wanted) {
+            Topic topic = find(each);
+            found.add(topic);
+            partitions += topic == null ? 1 : topic.partitionCount();
+        }
+        if (partitions > PARTITIONS_ON_LOOP) {
+            exchange.expectLargeReply();
+        }
+        MetadataReply reply = new MetadataReply(directory);
+        for (int i = 0; i < wanted.size(); i++) {
+            Topic topic = found.get(i);
+            if (topic != null) {
+                reply.add(topic);
+            } else {
+                reply.addMissing(wanted.get(i), errorFor(wanted.get(i), certain), exchange.version());
+            }
+        }
+        return CompletableFuture.completedFuture(reply.response());
+    }
+
+    private static Errors errorFor(MetadataRequestTopic missing, boolean certain) {
+        boolean byId = !missing.topicId().equals(Uuid.ZERO_UUID);
+        if (!byId && !TopicAdmin.isLegalName(missing.name())) {
+            return Errors.INVALID_TOPIC_EXCEPTION;
+        }
+        if (!certain) {
+            return Errors.LEADER_NOT_AVAILABLE;
+        }
+        return byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    }
+
+    private List<String> missingNames(List<MetadataRequestTopic> wanted) {
+        return wanted.stream()
+                .filter(topic -> topic.topicId().equals(Uuid.ZERO_UUID) && topic.name() != null && find(topic) == null)
+                .map(MetadataRequestTopic::name)
+                .toList();
+    }
+
+    private @Nullable Topic find(MetadataRequestTopic wanted) {
+        return directory.topic(wanted.name(), wanted.topicId());
+    }
+}

@@ -1,0 +1,110 @@
+package quire.kafka.query;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.AbstractList;
+import java.util.List;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import quire.kafka.InternalTopics;
+import quire.kafka.cluster.Directory;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+import quire.model.Topology;
+
+/**
+ * Builds a Metadata response with one object for each journal rather than each partition. A journal's partitions
+ * differ only in their index, and the encoder visits them one at a time, so they can all be the same object.
+ */
+final class MetadataReply {
+    private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
+
+    private final Topology topology;
+    private final MetadataResponseData response = new MetadataResponseData();
+    private final Int2ObjectMap<MetadataResponsePartition> byJournal = new Int2ObjectOpenHashMap<>();
+
+    /** The topics must have been read from the catalog already, so that the topology has all their journals. */
+    MetadataReply(Directory directory) {
+        topology = directory.topology();
+        response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, topology));
+        for (NodeInfo node : topology.nodes().values()) {
+            if (node.isRunning()) {
+                response.brokers()
+                        .add(new MetadataResponseBroker()
+                                .setNodeId(node.id())
+                                .setHost(node.address().host())
+                                .setPort(node.address().port())
+                                .setRack(Directory.rackOf(node)));
+            }
+        }
+    }
+
+    MetadataResponseData response() {
+        return response;
+    }
+
+    void add(Topic topic) {
+        response.topics()
+                .add(new MetadataResponseTopic()
+                        .setName(topic.name())
+                        .setTopicId(Directory.idOf(topic))
+                        .setIsInternal(InternalTopics.contains(topic.name()))
+                        .setPartitions(new Partitions(topic)));
+    }
+
+    void addMissing(MetadataRequestTopic wanted, Errors error, short version) {
+        boolean needsName = wanted.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES;
+        response.topics()
+                .add(new MetadataResponseTopic()
+                        .setName(needsName ? "" : wanted.name())
+                        .setTopicId(wanted.topicId())
+                        .setErrorCode(error.code()));
+    }
+
+    private MetadataResponsePartition describe(int journal) {
+        JournalRow row = topology.journal(journal);
+        boolean led = isRunning(row.leader());
+        List<Integer> offline =
+                row.replicas().stream().filter(node -> !isRunning(node)).toList();
+        return new MetadataResponsePartition()
+                .setErrorCode((led ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
+                .setLeaderId(led ? row.leader() : JournalRow.NOBODY)
+                .setLeaderEpoch(row.epoch())
+                .setReplicaNodes(row.replicas())
+                .setIsrNodes(topology.inSyncNodes(row))
+                .setOfflineReplicas(offline);
+    }
+
+    private boolean isRunning(int nodeId) {
+        NodeInfo node = topology.node(nodeId);
+        return node != null && node.isRunning();
+    }
+
+    private final class Partitions extends AbstractList<MetadataResponsePartition> {
+        private final Topic topic;
+
+        Partitions(Topic topic) {
+            this.topic = topic;
+        }
+
+        @Override
+        public MetadataResponsePartition get(int index) {
+            MetadataResponsePartition shared = byJournal.get(topic.journalOf(index));
+            if (shared == null) {
+                shared = describe(topic.journalOf(index));
+                byJournal.put(topic.journalOf(index), shared);
+            }
+            return shared.setPartitionIndex(index);
+        }
+
+        @Override
+        public int size() {
+            return topic.partitionCount();
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package quire.kafka;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** The real front end on a free port, before an {@link InMemoryBroker}. */
+final class TestServer implements AutoCloseable {
+    /** Long enough for anything that should happen at once, on a busy machine. */
+    static final Duration PATIENCE = Duration.ofSeconds(20);
+
+    final int port = freePort();
+    final InMemoryBroker broker = new InMemoryBroker(port);
+    final KafkaServer server;
+
+    TestServer() {
+        this(UnaryOperator.identity());
+    }
+
+    TestServer(UnaryOperator<KafkaConfig> settings, ApiHandler... handlers) {
+        try {
+            server = KafkaServer.start(
+                    settings.apply(KafkaConfig.defaults("127.0.0.1", port).withThreads(1)),
+                    broker,
+                    () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
+                    List.of(handlers));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static int freePort() {
+        try (ServerSocket socket = new ServerSocket(0)) {
+            return socket.getLocalPort();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    static void await(String what, BooleanSupplier condition) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() > deadline) {
+                throw new AssertionError("Gave up waiting until " + what);
+            }
+            LockSupport.parkNanos(2_000_000);
+        }
+    }
+
+    KafkaStats stats() {
+        return server.stats();
+    }
+
+    Admin admin() {
+        return Admin.create(withAddress(Map.of()));
+    }
+
+    KafkaProducer<String, String> producer(Map<String, Object> settings) {
+        return new KafkaProducer<>(withAddress(settings), new StringSerializer(), new StringSerializer());
+    }
+
+    KafkaConsumer<String, String> consumer(Map<String, Object> settings) {
+        return new KafkaConsumer<>(withAddress(settings), new StringDeserializer(), new StringDeserializer());
+    }
+
+    Map<String, Object> withAddress(Map<String, Object> settings) {
+        Map<String, Object> all = new HashMap<>(settings);
+        all.put("bootstrap.servers", "127.0.0.1:" + port);
+        return all;
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        broker.close();
+    }
+}
