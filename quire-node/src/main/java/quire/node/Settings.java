@@ -57,6 +57,37 @@ public final class Settings {
             Topic.MAX_PARTITIONS,
             "The partitions of a topic whose creator didn't say how many."));
 
+    public static final Setting<Integer> FAILURE_SILENCE_MS = define(
+            Setting.integer(
+                    "failure.silence.ms",
+                    1500,
+                    600,
+                    60_000,
+                    "How long a node may be silent before the controller moves its journals. A node whose process has ended is noticed at once. Read by controllers."));
+
+    public static final Setting<Integer> REBUILD_GRACE_SECONDS = define(Setting.integer(
+            "rebuild.grace.seconds",
+            600,
+            1,
+            Integer.MAX_VALUE,
+            "How long a node may be down before its replicas are rebuilt on other nodes. Read by controllers."));
+
+    public static final Setting<Integer> CATCH_UP_MB_PER_SECOND = define(
+            Setting.integer(
+                    "catch.up.mb.per.second",
+                    100,
+                    1,
+                    100_000,
+                    "How fast this node copies old data from others when it is behind. A journal that can't commit without it is not held back."));
+
+    public static final Setting<Integer> WINDOW_BYTES = define(
+            Setting.integer(
+                    "window.bytes",
+                    4 << 20,
+                    64 << 10,
+                    64 << 20,
+                    "How much this node may have appended but not yet committed. A quiet tenant's write waits behind this much at most; raise it where nodes are far apart."));
+
     public static final Settings DEFAULTS = new Settings(Map.of());
 
     private final Map<Setting<?>, Object> values;

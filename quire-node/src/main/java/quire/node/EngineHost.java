@@ -1,0 +1,180 @@
+package quire.node;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.broker.Engine;
+import quire.broker.EngineConfig;
+import quire.broker.Host;
+import quire.controller.ControlMessage;
+import quire.controller.Controller;
+import quire.model.Member;
+import quire.model.Message;
+import quire.model.Ticks;
+import quire.model.Topology;
+import quire.peer.PeerLinks;
+import quire.peer.Sockets;
+import quire.storage.FileDisk;
+import quire.storage.LogStore;
+import quire.storage.Store;
+import quire.storage.StoreConfig;
+import quire.storage.StoreThreads;
+
+/** Gives the engine its threads, clock, disk and links. Their number depends on the cores, and on nothing else. */
+final class EngineHost implements Host, PeerLinks.Receiver {
+    private static final int READER_THREADS = 4;
+
+    /** About what one remembered producer takes, so that an eighth of the heap bounds them all. */
+    private static final int HEAP_BYTES_PER_PRODUCER = 8 * 240;
+
+    private final Fuse fuse;
+    private final EventLoop loop = Sockets.newLoop("engine");
+    private final Executor engineThread;
+    private final Executor readers;
+    private final Executor maintenance;
+    private final Store store;
+    private final PeerLinks links;
+    private final Engine engine;
+    private volatile @Nullable Voter voter;
+
+    EngineHost(NodeConfig config, Fuse fuse) throws IOException {
+        this.fuse = fuse;
+        this.engineThread = fuse.guard(loop);
+        this.readers = threads("reader", READER_THREADS);
+        this.maintenance = threads("maintenance", 1);
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        var random = new SecureRandom();
+        var storeThreads = new StoreThreads(engineThread, threads("flusher", 1), threads("storage", 1));
+        this.store = LogStore.open(
+                FileDisk.at(config.data().resolve("store")),
+                StoreConfig.sizedFor(config.id(), heapBytes),
+                storeThreads,
+                random);
+        Member self = new Member(config.id(), random.nextLong(), store.diskId());
+        this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), config.controllers(), this);
+        Settings settings = config.settings();
+        var engineConfig = new EngineConfig(
+                self,
+                config.address(),
+                settings.get(Settings.RACK),
+                List.copyOf(config.controllers().keySet()),
+                settings.get(Settings.WINDOW_BYTES),
+                (long) settings.get(Settings.CATCH_UP_MB_PER_SECOND) << 20,
+                (int) (heapBytes / HEAP_BYTES_PER_PRODUCER));
+        this.engine = new Engine(engineConfig, this, store);
+    }
+
+    private Executor threads(String name, int count) {
+        var pool = new ThreadPoolExecutor(
+                count,
+                count,
+                0,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+        pool.prestartAllCoreThreads();
+        return fuse.guard(pool);
+    }
+
+    void start(@Nullable Voter localVoter) throws IOException {
+        voter = localVoter;
+        links.listen();
+        loop.scheduleWithFixedDelay(() -> fuse.run(engine::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    Broker broker() {
+        return engine;
+    }
+
+    Store store() {
+        return store;
+    }
+
+    <T> CompletableFuture<T> ask(Function<Engine, T> question) {
+        return CompletableFuture.supplyAsync(() -> question.apply(engine), engineThread);
+    }
+
+    void close() {
+        loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        store.close();
+    }
+
+    @Override
+    public void receive(Member from, Message message) {
+        if (message instanceof ControlMessage.ToController request) {
+            toController(controller -> controller.receive(from, request));
+            if (from.node() != engine.nodeId()) {
+                engine.heardPeer();
+            }
+        } else {
+            fuse.run(() -> engine.receive(from, message));
+        }
+    }
+
+    @Override
+    public void refused(int node) {
+        toController(controller -> controller.connectionRefused(node));
+    }
+
+    private void toController(Consumer<Controller> task) {
+        Voter local = voter;
+        if (local != null) {
+            local.submit(task);
+        }
+    }
+
+    @Override
+    public void foreign(int node) {
+        fuse.run(() -> engine.onForeignNode(node));
+    }
+
+    @Override
+    public long clusterId() {
+        return store.clusterId();
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        links.send(node, message);
+    }
+
+    @Override
+    public Executor engine() {
+        return engineThread;
+    }
+
+    @Override
+    public Executor readers() {
+        return readers;
+    }
+
+    @Override
+    public Executor maintenance() {
+        return maintenance;
+    }
+
+    @Override
+    public long elapsedNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void topologyChanged(Topology topology) {
+        links.topologyChanged(topology);
+    }
+
+    @Override
+    public void fail(String reason) {
+        fuse.blow(reason);
+    }
+}

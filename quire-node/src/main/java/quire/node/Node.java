@@ -1,0 +1,149 @@
+package quire.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.Broker;
+import quire.broker.BrokerStatus;
+import quire.broker.Engine;
+import quire.groups.Groups;
+import quire.http.HttpServer;
+import quire.http.NodeView;
+import quire.kafka.KafkaConfig;
+import quire.kafka.KafkaServer;
+import quire.kafka.QuorumView;
+import quire.model.Address;
+import quire.quorum.QuorumStatus;
+import quire.storage.StoreStats;
+
+/** One running node: its engine, its front end, its HTTP port and, on a controller, its voter. */
+public final class Node implements NodeView {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration CONTROLLER_HANDOVER = Duration.ofMillis(1500);
+    private static final Duration JOURNAL_HANDOVER = Duration.ofSeconds(3);
+
+    /** Clients that are busy with this node's journals need a moment to be told the new leaders. */
+    private static final Duration FAREWELL = Duration.ofMillis(300);
+
+    private final NodeConfig config;
+    private final Fuse fuse = new Fuse();
+    private final EngineHost host;
+    private final @Nullable Voter voter;
+    private final Groups groups;
+    private final KafkaServer kafka;
+    private final HttpServer http;
+
+    private Node(NodeConfig config) throws IOException {
+        this.config = config;
+        this.host = new EngineHost(config, fuse);
+        this.voter = config.isController() ? new Voter(config, host.clusterId(), host, fuse) : null;
+        this.groups = Groups.start(host.broker());
+        Settings settings = config.settings();
+        KafkaConfig kafkaConfig = KafkaConfig.defaults(
+                        config.bindHost(), config.address().port())
+                .withTopicDefaults(
+                        settings.get(Settings.TOPICS_AUTO_CREATE), settings.get(Settings.TOPICS_DEFAULT_PARTITIONS));
+        // Registering comes last, since other nodes then send clients here.
+        this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers());
+        this.http = HttpServer.start(config.bindHost(), config.address().httpPort(), this);
+        host.start(voter);
+    }
+
+    /** @throws IOException with a one-line message; the caller should then end the process */
+    public static Node start(NodeConfig config) throws IOException {
+        Node node = new Node(config);
+        LOG.info("Node {} is listening on {}, with its data in {}", config.id(), config.address(), config.data());
+        return node;
+    }
+
+    /** Blocks until the node can't go on, and returns why in one line. */
+    public String awaitFailure() {
+        return fuse.await();
+    }
+
+    /** Passes on its leaderships first, as far as there is anybody to take them. */
+    public void stop() {
+        if (voter != null && voter.quorum().status().leaderId() == config.id()) {
+            voter.quorum().handOver();
+            await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());
+        }
+        await(JOURNAL_HANDOVER, engine -> {
+            engine.beginStop();
+            return engine.hasHandedOver();
+        });
+        await(FAREWELL, _ -> kafka.stats().connections() == 0);
+        kafka.close();
+        groups.close();
+        http.close();
+        if (voter != null) {
+            voter.quorum().close();
+        }
+        host.close();
+        LOG.info("Node {} has stopped", config.id());
+    }
+
+    private void await(Duration limit, Predicate<Engine> condition) {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (System.nanoTime() - deadline < 0 && !fuse.isBlown()) {
+            if (host.ask(condition::test)
+                    .completeOnTimeout(false, limit.toMillis() / 4, TimeUnit.MILLISECONDS)
+                    .join()) {
+                return;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+        }
+    }
+
+    /** A node that isn't a voter knows only who leads, and how much has been committed. */
+    private QuorumView quorumView() {
+        Optional<QuorumStatus> status = quorum();
+        Map<Integer, Long> logEnds = new TreeMap<>();
+        config.controllers().keySet().forEach(id -> logEnds.put(id, -1L));
+        status.ifPresent(known -> logEnds.putAll(known.logEndByVoter()));
+        return status.map(known -> new QuorumView(known.leaderId(), known.term(), known.commitIndex(), logEnds))
+                .orElseGet(() -> new QuorumView(
+                        broker().controllerId(), 0, broker().cluster().version(), logEnds));
+    }
+
+    @Override
+    public Broker broker() {
+        return host.broker();
+    }
+
+    @Override
+    public CompletableFuture<BrokerStatus> status() {
+        return host.ask(Engine::status);
+    }
+
+    @Override
+    public Optional<QuorumStatus> quorum() {
+        return Optional.ofNullable(voter).map(local -> local.quorum().status());
+    }
+
+    @Override
+    public StoreStats storage() {
+        return host.store().stats();
+    }
+
+    @Override
+    public SortedMap<Integer, Address> controllers() {
+        return config.controllers();
+    }
+
+    @Override
+    public void acceptControllerLoss() {
+        if (voter != null) {
+            voter.quorum().acceptLoss();
+        }
+    }
+}

@@ -1,0 +1,96 @@
+package quire.node;
+
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import quire.controller.Controller;
+import quire.controller.ControllerConfig;
+import quire.controller.Quorum;
+import quire.model.Network;
+import quire.model.Ticks;
+import quire.quorum.QuorumConfig;
+import quire.quorum.RatisQuorum;
+
+/** Runs the controller on a node that is one: on a thread of its own, over the Ratis quorum. */
+final class Voter implements Quorum.Listener {
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("controller").daemon().factory());
+    private final Executor guarded;
+    private final CompletableFuture<Controller> controller = new CompletableFuture<>();
+    private final RatisQuorum quorum;
+
+    Voter(NodeConfig config, long knownClusterId, Network network, Fuse fuse) throws IOException {
+        guarded = fuse.guard(thread);
+        var voters = config.controllers().entrySet().stream()
+                .map(voter -> new QuorumConfig.Voter(
+                        voter.getKey(),
+                        voter.getValue().host(),
+                        voter.getValue().quorumPort()))
+                .toList();
+        var clusterId = knownClusterId == 0 ? OptionalLong.empty() : OptionalLong.of(knownClusterId);
+        quorum = RatisQuorum.start(
+                new QuorumConfig(
+                        config.id(), config.data().resolve("controller"), config.bindHost(), voters, clusterId),
+                this,
+                fuse::blow);
+        Settings settings = config.settings();
+        var rules = new ControllerConfig(
+                settings.get(Settings.JOURNALS),
+                settings.get(Settings.FAILURE_SILENCE_MS),
+                1000L * settings.get(Settings.REBUILD_GRACE_SECONDS));
+        controller.complete(new Controller(rules, quorum, network, guarded));
+        thread.scheduleWithFixedDelay(() -> fuse.run(controller.join()::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    RatisQuorum quorum() {
+        return quorum;
+    }
+
+    void submit(Consumer<Controller> task) {
+        guarded.execute(() -> task.accept(controller.join()));
+    }
+
+    private <T> T call(Function<Controller, T> task) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        submit(target -> result.complete(task.apply(target)));
+        return result.join();
+    }
+
+    private void run(Consumer<Controller> task) {
+        call(target -> {
+            task.accept(target);
+            return target;
+        });
+    }
+
+    @Override
+    public void apply(byte[] command) {
+        run(target -> target.apply(command));
+    }
+
+    @Override
+    public byte[] snapshot() {
+        return call(Controller::snapshot);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+        run(target -> target.restore(snapshot));
+    }
+
+    @Override
+    public void leading(long term, long clusterId) {
+        run(target -> target.leading(term, clusterId));
+    }
+
+    @Override
+    public void notLeading() {
+        run(Controller::notLeading);
+    }
+}

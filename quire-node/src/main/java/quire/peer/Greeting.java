@@ -1,0 +1,54 @@
+package quire.peer;
+
+import quire.model.Address;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.MalformedException;
+import quire.model.Member;
+import quire.model.Message;
+
+/**
+ * The first frame each way on a connection.
+ *
+ * @param clusterId 0 if the sender's disk belongs to no cluster yet
+ * @param to the node that the sender believes it is talking to
+ */
+record Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
+    private static final int MAGIC = 0x51_55_49_52;
+
+    /** The newest version of the messages that this build speaks, and the oldest that it still understands. */
+    static final int VERSION = 1;
+
+    private static final int OLDEST_VERSION = 1;
+
+    void write(ByteWriter out) {
+        out.int32(MAGIC)
+                .int32(VERSION)
+                .int32(OLDEST_VERSION)
+                .int64(clusterId)
+                .int32(to)
+                .constant(lane);
+        from.write(out);
+        address.write(out);
+    }
+
+    static Greeting read(ByteReader in) {
+        if (in.int32() != MAGIC) {
+            throw new MalformedException("it is not a Quire node");
+        }
+        int newest = in.int32();
+        int oldest = in.int32();
+        if (newest < OLDEST_VERSION || oldest > VERSION) {
+            throw new MalformedException("it speaks versions %d to %d of the peer protocol, and this node %d to %d"
+                    .formatted(oldest, newest, OLDEST_VERSION, VERSION));
+        }
+        long clusterId = in.int64();
+        int to = in.int32();
+        Message.Lane lane = in.constant(Message.Lane.values());
+        return new Greeting(clusterId, Member.read(in), Address.read(in), to, lane);
+    }
+
+    boolean isForeignTo(long ownClusterId) {
+        return clusterId != 0 && ownClusterId != 0 && clusterId != ownClusterId;
+    }
+}

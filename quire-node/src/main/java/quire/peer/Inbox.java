@@ -1,0 +1,77 @@
+package quire.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.Messages;
+import quire.model.ByteReader;
+import quire.model.MalformedException;
+import quire.model.Member;
+
+/** Reads one connection: a greeting, then messages. */
+final class Inbox extends ByteToMessageDecoder {
+    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+    private static final int MAX_GREETING_BYTES = 1024;
+    private static final int MAX_MESSAGE_BYTES = 256 << 20;
+    private static final int GREETING_SECONDS = 10;
+
+    private final PeerLinks links;
+    private final @Nullable Link dialled;
+    private @Nullable Member peer;
+
+    /** @param dialled the link that made this connection, or null if it was accepted */
+    Inbox(PeerLinks links, @Nullable Link dialled) {
+        this.links = links;
+        this.dialled = dialled;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        context.executor()
+                .schedule(
+                        () -> {
+                            if (peer == null) {
+                                context.close();
+                            }
+                        },
+                        GREETING_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+        try {
+            ByteReader body;
+            while (context.channel().isOpen()
+                    && (body = links.frames().read(in, peer == null ? MAX_GREETING_BYTES : MAX_MESSAGE_BYTES))
+                            != null) {
+                if (peer == null) {
+                    Greeting greeting = Greeting.read(body);
+                    peer = greeting.from();
+                    links.onGreeting(context.channel(), greeting, dialled);
+                } else {
+                    links.deliver(peer, Messages.read(body));
+                }
+            }
+        } catch (MalformedException e) {
+            in.clear();
+            LOG.warn(
+                    "Closing the peer connection with {}: {}", context.channel().remoteAddress(), e.getMessage());
+            context.close();
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Closing the peer connection with {}", context.channel().remoteAddress(), cause);
+        }
+        context.close();
+    }
+}

@@ -1,0 +1,134 @@
+package quire.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ConnectTimeoutException;
+import java.net.ConnectException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quire.model.Member;
+import quire.model.Message;
+
+/** The way to one node on one lane. It uses whichever connection came first, and dials when there is none. */
+final class Link {
+    private static final int REDIAL_MILLIS = 100;
+    private static final int MAX_BYTES_WHILE_DIALLING = 4 << 20;
+    private static final int FLUSH_BYTES = 256 << 10;
+
+    /** A dying process may close its connections a moment before its listening socket. */
+    private static final int CHECKS_AFTER_BREAK = 3;
+
+    final int node;
+    final Message.Lane lane;
+    private final PeerLinks links;
+    private @Nullable Channel channel;
+    private @Nullable Member peer;
+    private @Nullable ByteBuf pending;
+    private boolean dialling;
+    private long redialNanos = System.nanoTime();
+    private int checksLeft;
+
+    Link(int node, Message.Lane lane, PeerLinks links) {
+        this.node = node;
+        this.lane = lane;
+        this.links = links;
+    }
+
+    void send(Message message) {
+        if (channel == null && !dialling && System.nanoTime() - redialNanos >= 0) {
+            dial();
+        }
+        boolean hasRoom = channel != null
+                ? channel.isWritable()
+                : dialling && (pending == null || pending.readableBytes() < MAX_BYTES_WHILE_DIALLING);
+        if (!hasRoom) {
+            return;
+        }
+        if (pending == null) {
+            pending = ByteBufAllocator.DEFAULT.directBuffer();
+            links.flushSoon(this);
+        }
+        links.frames().write(message::write, pending);
+        if (pending.readableBytes() >= FLUSH_BYTES) {
+            flush();
+        }
+    }
+
+    void flush() {
+        if (channel != null && pending != null) {
+            ByteBuf frames = pending;
+            pending = null;
+            channel.writeAndFlush(frames, channel.voidPromise());
+        }
+    }
+
+    private void dial() {
+        dialling = true;
+        links.dial(this).whenComplete((connected, failure) -> {
+            dialling = false;
+            if (failure == null) {
+                if (channel == null) {
+                    use(connected);
+                }
+                return;
+            }
+            redialNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(REDIAL_MILLIS);
+            if (channel == null) {
+                discardPending();
+                if (isRefusal(failure)) {
+                    links.refused(node);
+                }
+            }
+        });
+    }
+
+    private static boolean isRefusal(Throwable failure) {
+        return failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException);
+    }
+
+    /** The node has greeted us on a connection. One to an earlier incarnation is dead, whatever TCP believes. */
+    void offer(Channel greeted, Member from) {
+        if (channel != null && channel != greeted && peer != null && !peer.equals(from)) {
+            Channel stale = channel;
+            channel = null;
+            stale.close();
+        }
+        if (channel == null) {
+            use(greeted);
+        }
+        if (channel == greeted) {
+            peer = from;
+            checksLeft = CHECKS_AFTER_BREAK;
+        }
+    }
+
+    private void use(Channel connected) {
+        channel = connected;
+        peer = null;
+        connected.closeFuture().addListener(_ -> onClosed(connected));
+        flush();
+    }
+
+    private void onClosed(Channel closed) {
+        if (channel != closed) {
+            return;
+        }
+        channel = null;
+        discardPending();
+        if (peer == null) {
+            redialNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(REDIAL_MILLIS);
+        }
+        // A broken connection is only a suspicion. Dialling again at once shows whether the process is gone.
+        if (lane == Message.Lane.CONTROL && checksLeft-- > 0 && !dialling) {
+            dial();
+        }
+    }
+
+    private void discardPending() {
+        if (pending != null) {
+            pending.release();
+            pending = null;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+package quire.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quire.model.Address;
+import quire.model.Member;
+import quire.model.Message;
+import quire.model.Network;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/** One node's links to all the others. Any thread may send; all else happens on the loop. */
+public final class PeerLinks implements Network {
+    private static final int LANES = Message.Lane.values().length;
+
+    /** Called on the loop. */
+    public interface Receiver {
+        void receive(Member from, Message message);
+
+        /** Nothing listens at the node's address. */
+        void refused(int node);
+
+        /** The node with this id belongs to another cluster. */
+        void foreign(int node);
+
+        /** 0 until this node's disk has joined one. */
+        long clusterId();
+    }
+
+    private final EventLoop loop;
+    private final Member self;
+    private final Address address;
+    private final Sockets sockets;
+    private final Receiver receiver;
+    private final Frames frames = new Frames();
+    private final Map<Integer, Address> addresses;
+    private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
+    private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
+    private Topology topology = Topology.EMPTY;
+
+    /** @param seeds the nodes whose addresses are known before any metadata is */
+    public PeerLinks(
+            EventLoop loop,
+            Member self,
+            Address address,
+            String bindHost,
+            Map<Integer, Address> seeds,
+            Receiver receiver) {
+        this.loop = loop;
+        this.self = self;
+        this.address = address;
+        this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()));
+        this.addresses = new HashMap<>(seeds);
+        this.receiver = receiver;
+    }
+
+    public void listen() throws IOException {
+        sockets.listen(() -> new Inbox(this, null));
+    }
+
+    public void topologyChanged(Topology newTopology) {
+        topology = newTopology;
+        topology.nodes().values().stream()
+                .filter(node -> node.isRunning() || !addresses.containsKey(node.id()))
+                .forEach(node -> addresses.put(node.id(), node.address()));
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        if (node == self.node()) {
+            loop.execute(() -> deliver(self, message));
+        } else if (!loop.inEventLoop()) {
+            loop.execute(() -> send(node, message));
+        } else if (addresses.containsKey(node)) {
+            link(node, message.lane()).send(message);
+        }
+    }
+
+    private Link link(int node, Message.Lane lane) {
+        Link[] lanes = links.get(node);
+        if (lanes == null) {
+            lanes = new Link[LANES];
+            Arrays.setAll(lanes, index -> new Link(node, Message.Lane.values()[index], this));
+            links.put(node, lanes);
+        }
+        return lanes[lane.ordinal()];
+    }
+
+    /** All that one turn sends to a node goes in one write. */
+    void flushSoon(Link link) {
+        if (unflushed.isEmpty()) {
+            loop.execute(this::flush);
+        }
+        unflushed.add(link);
+    }
+
+    private void flush() {
+        for (Link link = unflushed.poll(); link != null; link = unflushed.poll()) {
+            link.flush();
+        }
+    }
+
+    CompletableFuture<Channel> dial(Link link) {
+        CompletableFuture<Channel> greeted = new CompletableFuture<>();
+        sockets.connect(Objects.requireNonNull(addresses.get(link.node)), new Inbox(this, link))
+                .whenComplete((channel, failure) -> {
+                    if (failure == null) {
+                        greet(channel, link.node, link.lane);
+                        greeted.complete(channel);
+                    } else {
+                        greeted.completeExceptionally(failure);
+                    }
+                });
+        return greeted;
+    }
+
+    private void greet(Channel channel, int to, Message.Lane lane) {
+        ByteBuf frame = channel.alloc().directBuffer();
+        frames.write(new Greeting(receiver.clusterId(), self, address, to, lane)::write, frame);
+        channel.writeAndFlush(frame, channel.voidPromise());
+    }
+
+    void onGreeting(Channel channel, Greeting greeting, @Nullable Link dialled) {
+        int from = greeting.from().node();
+        if (dialled == null) {
+            greet(channel, from, greeting.lane());
+        }
+        boolean foreign = greeting.isForeignTo(receiver.clusterId());
+        if (foreign && dialled != null) {
+            receiver.foreign(dialled.node);
+        }
+        if (foreign
+                || greeting.to() != self.node()
+                || from == self.node()
+                || (dialled != null && from != dialled.node)) {
+            channel.close();
+            return;
+        }
+        // A second process started with a running node's id must not take over that node's links.
+        NodeInfo known = topology.node(from);
+        if (known == null || !known.isRunning() || known.address().equals(greeting.address())) {
+            addresses.put(from, greeting.address());
+            link(from, greeting.lane()).offer(channel, greeting.from());
+        }
+    }
+
+    void deliver(Member from, Message message) {
+        receiver.receive(from, message);
+    }
+
+    void refused(int node) {
+        receiver.refused(node);
+    }
+
+    Frames frames() {
+        return frames;
+    }
+}

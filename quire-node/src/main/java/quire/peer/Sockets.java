@@ -1,0 +1,121 @@
+package quire.peer;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import quire.model.Address;
+
+/** Opens the sockets between nodes, on epoll where there is one. */
+public final class Sockets {
+    private static final int CONNECT_MILLIS = 1000;
+
+    /** After a cut, TCP backs off for as long again. A fresh connection notices the network's return much sooner. */
+    private static final int UNACKNOWLEDGED_MILLIS = 3000;
+
+    private static final WriteBufferWaterMark QUEUED_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+    private final EventLoop loop;
+    private final InetSocketAddress bound;
+
+    Sockets(EventLoop loop, InetSocketAddress bound) {
+        this.loop = loop;
+        this.bound = bound;
+    }
+
+    /** A loop that these sockets can run on. */
+    public static EventLoop newLoop(String threadName) {
+        return new MultiThreadIoEventLoopGroup(
+                        1,
+                        new DefaultThreadFactory(threadName, true),
+                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                .next();
+    }
+
+    /** Blocks, so not for the loop's own thread. */
+    void listen(Supplier<ChannelHandler> handler) throws IOException {
+        ChannelFuture listening = new ServerBootstrap()
+                .group(loop)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(initializer(handler))
+                .bind(bound)
+                .awaitUninterruptibly();
+        if (!listening.isSuccess()) {
+            throw new IOException(
+                    "can't listen for other nodes on " + bound.getHostString() + ":" + bound.getPort() + ": "
+                            + listening.cause().getMessage(),
+                    listening.cause());
+        }
+    }
+
+    /** Completes on the loop, and never within this call. */
+    CompletableFuture<Channel> connect(Address to, ChannelHandler handler) {
+        CompletableFuture<Channel> result = new CompletableFuture<>();
+        // Looking a name up can block, and the loop must not.
+        Thread.startVirtualThread(() -> {
+            var remote = new InetSocketAddress(to.host(), to.peerPort());
+            // Connections come from the address that we listen on, so that firewalls can tell nodes on one host apart.
+            var local = bound.getAddress().isAnyLocalAddress() ? null : new InetSocketAddress(bound.getAddress(), 0);
+            Runnable connect = () -> {
+                if (remote.isUnresolved()) {
+                    result.completeExceptionally(new IOException("unknown host " + to.host()));
+                    return;
+                }
+                new Bootstrap()
+                        .group(loop)
+                        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                        // Or the source port, which may be another node's own, would stay unusable for it after
+                        // closing.
+                        .option(ChannelOption.SO_REUSEADDR, true)
+                        .handler(initializer(() -> handler))
+                        .connect(remote, local)
+                        .addListener((ChannelFuture done) -> {
+                            if (done.isSuccess()) {
+                                result.complete(done.channel());
+                            } else {
+                                result.completeExceptionally(done.cause());
+                            }
+                        });
+            };
+            loop.execute(connect);
+        });
+        return result;
+    }
+
+    private static ChannelHandler initializer(Supplier<ChannelHandler> handler) {
+        return new ChannelInitializer<Channel>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
+                channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 1 << 20));
+                if (Epoll.isAvailable()) {
+                    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+                }
+                channel.pipeline().addLast(handler.get());
+            }
+        };
+    }
+}

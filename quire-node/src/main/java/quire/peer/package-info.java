@@ -1,0 +1,7 @@
+/**
+ * Carries messages between nodes: one connection for each pair of nodes and each lane, shared by all their journals.
+ *
+ * <p>It runs on the engine's event loop, so replication needs no hand-off between threads. It promises nothing about
+ * delivery; the state machines repeat what matters.
+ */
+package quire.peer;
