@@ -90,8 +90,8 @@ public final class FaultsCommand implements Callable<Integer> {
             @Mixin Workload load,
             @Parameters(paramLabel = "HISTORY") Path file)
             throws IOException, InterruptedException {
-        try (var history = new History(file)) {
-            var recorder = new Recorder(bootstrap, load, history);
+        try (var history = new History(file);
+                var recorder = new Recorder(bootstrap, load, history)) {
             System.out.println("Recording for " + seconds + " s");
             Thread.sleep(Duration.ofSeconds(seconds));
             recorder.finish();
@@ -148,9 +148,11 @@ public final class FaultsCommand implements Callable<Integer> {
         try (var testbed = new Testbed(cluster, home, needed);
                 var history = new History(file)) {
             testbed.start();
-            var recorder = new Recorder(cluster.bootstrap(), workload, history);
-            new Campaign(testbed, history, recorder, seed).run(possible, aims, faults == 0 ? possible.size() : faults);
-            recorder.finish();
+            try (var recorder = new Recorder(cluster.bootstrap(), workload, history)) {
+                new Campaign(testbed, history, recorder, seed)
+                        .run(possible, aims, faults == 0 ? possible.size() : faults);
+                recorder.finish();
+            }
         } catch (RuntimeException | AssertionError e) {
             e.printStackTrace(System.out);
             return 1;

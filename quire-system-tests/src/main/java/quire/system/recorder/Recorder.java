@@ -26,7 +26,7 @@ import quire.system.history.History;
 import quire.system.recorder.StockWriter.Mode;
 
 /** Creates the topics, keeps all the clients running until {@link #finish}, and then reads everything back. */
-public final class Recorder {
+public final class Recorder implements AutoCloseable {
     private static final Duration STEADY_PERIOD = Duration.ofMillis(200);
     private static final Duration HOT_PERIOD = Duration.ofMillis(10);
     private static final Duration PROBE_PERIOD = Duration.ofMillis(200);
@@ -78,9 +78,15 @@ public final class Recorder {
     public void finish() throws InterruptedException {
         awaitProgress();
         session.stop(RECOVERY_LIMIT.multipliedBy(2));
-        admin.close(Duration.ZERO);
         chunks(topics.all()).parallelStream().forEach(this::readFinally);
         session.history.add(new Finished(session.now()));
+    }
+
+    /** Abandons any clients that are still running. */
+    @Override
+    public void close() {
+        session.abandon();
+        admin.close(Duration.ZERO);
     }
 
     private void awaitProgress() {

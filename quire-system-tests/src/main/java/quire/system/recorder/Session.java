@@ -64,6 +64,11 @@ final class Session {
         }
     }
 
+    void abandon() {
+        running = false;
+        threads.forEach(Thread::interrupt);
+    }
+
     void acknowledged(TopicPartition partition, long offset) {
         acknowledgedEnds.merge(partition, offset + 1, Math::max);
     }
