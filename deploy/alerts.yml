@@ -1,0 +1,76 @@
+# Prometheus alert rules. They expect one job named quire, which scrapes /metrics on every node of one cluster.
+# Each runbook annotation is a heading in docs/runbook.md. Tested with: promtool test rules alerts-test.yml
+groups:
+  - name: quire
+    rules:
+      - alert: QuireJournalsUnavailable
+        expr: count(count by (journal) (quire_journal_waiting == 1)) > 0 or max(quire_cluster_journals{health="unavailable"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Journals that take no writes: {{ $value }}. `quire status` says whom they wait for."
+          runbook: A journal waits
+
+      - alert: QuireNoController
+        expr: (sum(quire_controller_leading) or vector(0)) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No controller leads, so nothing can fail over.
+          runbook: Lost quorum
+
+      - alert: QuireDiskNearlyFull
+        expr: quire_disk_free_bytes / (quire_disk_free_bytes + quire_disk_used_bytes) < 0.1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
+          runbook: Full disk
+
+      - alert: QuireDiskFillingUp
+        expr: predict_linear(quire_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "At this rate {{ $labels.instance }} fills its disk within six hours."
+          runbook: Full disk
+
+      - alert: QuireNodeDown
+        expr: up{job="quire"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down."
+          runbook: Lost node
+
+      - alert: QuireJournalsDegraded
+        expr: max(quire_cluster_journals{health="degraded"}) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} journals have only two copies in sync, and would stop at the next failure."
+          runbook: Lost node
+
+      - alert: QuireDamagedData
+        expr: increase(quire_damaged_ranges_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found data that fails its checksum. Its disk may be failing."
+          runbook: Lost disk
+
+      - alert: QuireSlowAcknowledgements
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(quire_ack_latency_seconds_bucket[5m]))) > 0.5
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One write in a hundred on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
+          runbook: Hot tenant
+
+      # A restart changes a journal's leader twice, and a rolling one does so for each of its three replicas.
+      - alert: QuireLeadersFlapping
+        expr: count(max by (journal) (delta(quire_journal_epoch[15m])) > 12) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} journals keep changing leader."
+          runbook: Lost node
