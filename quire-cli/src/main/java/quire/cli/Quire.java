@@ -26,6 +26,7 @@ import quire.node.SettingsReference;
         versionProvider = Quire.Version.class,
         subcommands = {
             DemoCommand.class,
+            NodeCommand.class,
             ClusterCommand.class,
             TopicCommand.class,
             GroupCommand.class,

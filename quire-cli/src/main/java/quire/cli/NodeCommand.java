@@ -1,0 +1,94 @@
+package quire.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import quire.model.Address;
+import quire.node.Node;
+import quire.node.NodeConfig;
+import quire.node.Settings;
+import sun.misc.Signal;
+
+@Command(
+        name = "node",
+        description = "Run one node in the foreground. SIGTERM has it hand over its journals and exit.",
+        sortOptions = false,
+        sortSynopsis = false,
+        footer = """
+
+                Example, on the first of three machines:
+                  quire node --id 1 --data /var/lib/quire --host a.example.com --port 9092 --set auth=none \\
+                    --controllers 1@a.example.com:9092,2@b.example.com:9092,3@c.example.com:9092""")
+final class NodeCommand implements Callable<Integer> {
+    /** We promise to be gone in 10 s. Leaving in the middle of a handover is as safe as a crash. */
+    private static final Duration STOP_LIMIT = Duration.ofSeconds(9);
+
+    @Option(names = "--id", required = true, paramLabel = "N", description = "Unique in the cluster.")
+    int id;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all the node's state.")
+    Path data;
+
+    @Option(names = "--host", required = true, paramLabel = "HOST", description = "How clients and nodes reach it.")
+    String host;
+
+    @Option(
+            names = "--port",
+            required = true,
+            paramLabel = "P",
+            description = "P is for Kafka clients, P+1 for nodes, P+2 for controllers and P+3 for HTTP.")
+    int port;
+
+    @Option(
+            names = "--controllers",
+            required = true,
+            paramLabel = "ID@HOST:PORT,...",
+            description = "The 3 or 5 founding controllers. The same on every node.")
+    String controllers;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "Settings, as KEY=VALUE lines.")
+    @Nullable
+    Path file;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting; see `quire settings`.")
+    Map<String, String> overrides = new LinkedHashMap<>();
+
+    private volatile @Nullable Node running;
+    private volatile boolean stopping;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        // Not a shutdown hook, which can't tell a signal from a library's giving up, and would hide that exit code.
+        List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), _ -> stop()));
+        Settings settings = (file == null ? Settings.DEFAULTS : Settings.DEFAULTS.withFile(file)).with(overrides);
+        Node node = Node.start(
+                new NodeConfig(id, data, new Address(host, port), NodeConfig.parseControllers(controllers), settings));
+        running = node;
+        String reason = node.awaitFailure();
+        if (stopping) {
+            return 0;
+        }
+        throw new CommandFailure(reason);
+    }
+
+    /** A node that is still starting has nothing to hand over. */
+    private synchronized void stop() {
+        stopping = true;
+        Node node = running;
+        try {
+            if (node != null) {
+                Thread.ofPlatform().name("stop").start(node::stop).join(STOP_LIMIT);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+        Runtime.getRuntime().halt(0);
+    }
+}
