@@ -30,6 +30,7 @@ final class Inbound {
     private final Gatekeeper keeper;
     private final Trouble trouble;
     private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
+    private boolean closed;
 
     Inbound(RaftServer.Division division, Gatekeeper keeper, Trouble trouble) {
         this.server = division.getRaftServer();
@@ -66,23 +67,33 @@ final class Inbound {
         }
     }
 
+    /** Ratis logs a stack trace for an append that arrives while it closes. */
+    synchronized void close() {
+        closed = true;
+    }
+
     private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
         VoteGate gate = keeper.gate();
         LogEnd candidate = LocalLog.of(request.getCandidateLastEntry());
-        // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that.
-        if (!gate.mayVoteFor(Outbound.termSought(request), candidate) || !candidate.reaches(log.end())) {
+        if (!gate.mayVoteFor(Outbound.termSought(request), candidate)) {
             return Outbound.denial(request, gate.termFloor());
         }
+        // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that. Shown no log at
+        // all,
+        // it says no, yet still learns the candidate's term.
+        RequestVoteRequestProto shown = candidate.reaches(log.end())
+                ? request
+                : request.toBuilder().clearCandidateLastEntry().build();
         // Ratis's candidates ignore voters that show an empty log. The gate makes their votes safe, and we may need
         // them.
-        return server.requestVote(request).toBuilder().clearLastEntry().build();
+        return server.requestVote(shown).toBuilder().clearLastEntry().build();
     }
 
     /** One at a time: Ratis acknowledges an entry that it already holds without waiting for its flush. */
     private synchronized AppendEntriesReplyProto append(AppendEntriesRequestProto request)
             throws IOException, ExecutionException, InterruptedException, TimeoutException {
         VoteGate gate = keeper.gate();
-        if (!gate.mayFollow(request.getLeaderTerm())) {
+        if (closed || !gate.mayFollow(request.getLeaderTerm())) {
             return AppendEntriesReplyProto.newBuilder()
                     .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
                     .setTerm(gate.termFloor())
@@ -108,7 +119,7 @@ final class Inbound {
     private synchronized Frame install(Frame frame)
             throws IOException, ExecutionException, InterruptedException, TimeoutException {
         InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(frame.body());
-        if (!keeper.gate().mayFollow(request.getLeaderTerm())) {
+        if (closed || !keeper.gate().mayFollow(request.getLeaderTerm())) {
             return frame.refusal();
         }
         lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);

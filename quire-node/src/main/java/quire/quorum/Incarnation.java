@@ -176,6 +176,7 @@ final class Incarnation implements AutoCloseable {
     public void close() throws IOException {
         surveyors.values().forEach(Surveyor::close);
         machine.endLeadership();
+        inbound.close();
         division.close();
         while (division.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
             LockSupport.parkNanos(CLOSE_POLL_NANOS); // Ratis had begun closing it on another thread.

@@ -1,0 +1,98 @@
+package quire.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.quorum.ModelQuorum.Flaw;
+import quire.quorum.VoteGate.Stage;
+
+class VoteGateTest {
+    private static final int SEEDS = Integer.getInteger("quorum.seeds", 1000);
+    private static final int STEPS = 1500;
+    private static final Survey OF_FIVE = Survey.begin(1, List.of(2, 3, 4, 5));
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void nothingCommittedIsLostWhileOneDiskAtATimeIsBadAndTheQuorumAlwaysRecovers(int voters) {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            long chosen = seed;
+            assertThatCode(() -> run(voters, chosen, Flaw.NONE))
+                    .as("seed %d", seed)
+                    .doesNotThrowAnyException();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NO_STAMPS", "NO_FLOORS"})
+    void theModelNoticesWhenEitherHalfOfTheGateIsMissing(Flaw flaw) {
+        assertThatThrownBy(() -> {
+                    for (long seed = 0; seed < SEEDS; seed++) {
+                        run(5, seed, flaw);
+                    }
+                })
+                .isInstanceOf(IllegalStateException.class);
+    }
+
+    @Test
+    void fourOfFiveAreNotEnoughWhenTwoOfThemAreKnownToBeBad() {
+        Report own = report(DiskState.LOST, LogEnd.NONE);
+        Survey four = OF_FIVE.with(2, report(DiskState.NEW, LogEnd.NONE))
+                .with(3, kept(7))
+                .with(4, kept(7))
+                .with(5, null);
+
+        assertThat(VoteGate.CLOSED.review(own, LogEnd.NONE, four).stage()).isEqualTo(Stage.WAITING);
+        assertThat(VoteGate.CLOSED.review(own, LogEnd.NONE, four.with(5, kept(9))))
+                .isEqualTo(new VoteGate(Stage.CATCHING_UP, 3, new LogEnd(3, 9)));
+    }
+
+    @Test
+    void theFloorDropsWhenTheOnlyHolderOfTheLastEntryGoesAndEnoughOthersRemain() {
+        Report own = kept(7);
+        Survey all = OF_FIVE.with(2, kept(8)).with(3, kept(7)).with(4, kept(7)).with(5, kept(7));
+        VoteGate behind = VoteGate.CLOSED.review(own, own.logEnd(), all);
+
+        Survey three = all.with(2, null).with(3, null);
+        assertThat(behind.review(own, own.logEnd(), three).stage()).isEqualTo(Stage.CATCHING_UP);
+        assertThat(behind.review(own, own.logEnd(), all.with(2, null)).stage()).isEqualTo(Stage.OPEN);
+    }
+
+    @Test
+    void anAcceptedLossDoesNotExcuseALaterStart() {
+        Report excusing = new Report(1, 50, DiskState.KEPT, Stage.OPEN, 3, new LogEnd(3, 7), 2, Set.of(41L));
+        Survey three = OF_FIVE.with(2, excusing).with(3, kept(7));
+
+        Report excused = new Report(1, 41, DiskState.KEPT, Stage.WAITING, 3, new LogEnd(3, 7), -1, Set.of());
+        assertThat(VoteGate.CLOSED.review(excused, excused.logEnd(), three).stage())
+                .isEqualTo(Stage.OPEN);
+        assertThat(VoteGate.CLOSED.review(kept(7), excused.logEnd(), three).stage())
+                .isEqualTo(Stage.WAITING);
+    }
+
+    private static Report kept(long lastIndex) {
+        return report(DiskState.KEPT, new LogEnd(3, lastIndex));
+    }
+
+    private static Report report(DiskState disk, LogEnd end) {
+        return new Report(1, 42, disk, Stage.WAITING, end.term(), end, Report.NO_LEADER, Set.of());
+    }
+
+    private static void run(int voters, long seed, Flaw flaw) {
+        ModelQuorum model = new ModelQuorum(voters, seed, flaw);
+        for (int step = 0; step < STEPS; step++) {
+            model.stepWithFaults();
+        }
+        model.settle();
+        for (int step = 0; step < STEPS; step++) {
+            model.stepWithUpheaval();
+        }
+        model.settle();
+    }
+}
