@@ -15,6 +15,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,6 +126,11 @@ final class Inbound {
         lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
         if (log.division().getStateMachine().getLifeCycleState() == LifeCycle.State.PAUSED) {
             return frame.refusal(); // Ratis would lose track of a snapshot that arrives while it loads the last one.
+        }
+        if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            // Ratis never clears away what earlier, broken transfers left.
+            FileUtils.deleteFully(
+                    log.division().getRaftStorage().getStorageDir().getTmpDir().toPath());
         }
         try {
             return reply(frame, server.installSnapshot(request));

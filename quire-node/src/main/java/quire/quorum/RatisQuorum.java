@@ -132,24 +132,30 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
 
     private void supervise() {
         while (!stopping.get()) {
+            Timestamp began = Timestamp.currentTime();
             try {
                 runIncarnation();
             } catch (ForeignDiskException e) {
                 fatal(String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException e) {
                 String why = "the controller's log failed, and is being opened again: " + e.getMessage();
-                if (!why.equals(whyNotRunning) && !stopping.get()) {
+                boolean repeated = why.equals(whyNotRunning) && began.elapsedTimeMs() < QUIET_WAIT_MILLIS;
+                if (!repeated && !stopping.get()) {
                     LOG.warn("Controller {} can't vote: {}", config.nodeId(), why);
                     LOG.debug("The cause", e);
                 }
                 whyNotRunning = why;
-                Timestamp failed = Timestamp.currentTime();
-                while (!stopping.get() && failed.elapsedTimeMs() < RESTART_PAUSE_MILLIS) {
-                    doorbell.await(TEND_MILLIS);
-                }
+                pauseBeforeRestart();
             } catch (Error e) {
                 fatal("The controller quorum failed: " + e);
             }
+        }
+    }
+
+    private void pauseBeforeRestart() {
+        Timestamp failed = Timestamp.currentTime();
+        while (!stopping.get() && failed.elapsedTimeMs() < RESTART_PAUSE_MILLIS) {
+            doorbell.await(TEND_MILLIS);
         }
     }
 

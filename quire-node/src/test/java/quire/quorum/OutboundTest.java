@@ -1,0 +1,76 @@
+package quire.quorum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OutboundTest {
+    @TempDir
+    Path root;
+
+    /** Voter 3 may have voted in this election and forgotten it, so voter 2's later vote must not complete a majority. */
+    @Test
+    void aVoteDoesNotCountIfARestartedVoterSurveyedItsSenderDuringTheElection() throws IOException {
+        QuorumConfig config = new Voters(root, 3).config(1, OptionalLong.empty());
+        Gatekeeper candidate = openGate(config);
+        Stamps second = new Stamps(new Random(1)::nextLong);
+        candidate.stamps().saw(2, second.own());
+        try (QuorumPort port =
+                        new QuorumPort("127.0.0.1", config.others().getFirst().port());
+                Links links = new Links(config)) {
+            port.serve(grantingEveryVote(second));
+            Outbound outbound = new Outbound(config, links, candidate);
+            assertThat(winsSecondsVote(outbound, 1)).isTrue();
+
+            second.surveyedBy(3, 12345);
+
+            assertThat(winsSecondsVote(outbound, 1)).isFalse();
+            assertThat(winsSecondsVote(outbound, 2)).as("in a fresh election").isTrue();
+        }
+    }
+
+    private static Gatekeeper openGate(QuorumConfig config) throws IOException {
+        Gatekeeper keeper =
+                new Gatekeeper(config, VoterDisk.prepare(config, false).inCluster(7));
+        Report open = new Report(7, 0, DiskState.NEW, VoteGate.Stage.OPEN, 0, LogEnd.NONE, Report.NO_LEADER, Set.of());
+        keeper.heard(2, open);
+        keeper.heard(3, open);
+        keeper.review(keeper.report(0, LogEnd.NONE, Report.NO_LEADER), LogEnd.NONE);
+        return keeper;
+    }
+
+    private static boolean winsSecondsVote(Outbound outbound, long term) throws IOException {
+        RequestVoteRequestProto request = RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RaftRpcRequestProto.newBuilder()
+                        .setReplyId(RatisSettings.peerId(2).toByteString()))
+                .setCandidateTerm(term)
+                .build();
+        return outbound.requestVote(request).getServerReply().getSuccess();
+    }
+
+    private static QuorumPort.Handler grantingEveryVote(Stamps stamps) {
+        byte[] yes = RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder().setSuccess(true))
+                .build()
+                .toByteArray();
+        return new QuorumPort.Handler() {
+            @Override
+            public Frame answer(Frame request) {
+                return new Frame(Frame.Kind.ANSWER, request.to(), request.from(), 7, stamps.own(), yes);
+            }
+
+            @Override
+            public void hungUp(int voter) {}
+        };
+    }
+}
