@@ -57,10 +57,10 @@ public final class Cluster {
                         Duration.ofSeconds(10),
                         broker -> caller.call(broker, hello, new ApiVersionsResponseData()))
                 .apiKeys();
-        for (ApiKeys api : List.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.METADATA, ApiKeys.LIST_OFFSETS)) {
+        for (ApiKeys api : Versions.SPOKEN.keySet()) {
             var offered = apis.find(api.id);
             if (offered == null || offered.maxVersion() < Versions.of(api)) {
-                throw new BenchException("the broker lacks %s version %d, which Kafka has had since 4.1"
+                throw new BenchException("the broker lacks %s version %d; Apache Kafka must be 4.1 or later"
                         .formatted(api.name, Versions.of(api)));
             }
         }

@@ -11,7 +11,7 @@ final class Versions {
             ApiKeys.API_VERSIONS, (short) 3,
             ApiKeys.PRODUCE, (short) 13,
             ApiKeys.FETCH, (short) 17,
-            ApiKeys.LIST_OFFSETS, (short) 7,
+            ApiKeys.LIST_OFFSETS, (short) 6,
             ApiKeys.METADATA, (short) 12,
             ApiKeys.CREATE_TOPICS, (short) 7,
             ApiKeys.INIT_PRODUCER_ID, (short) 4,
