@@ -29,6 +29,11 @@ final class ControllerContact {
         return changed;
     }
 
+    /** A controller has just registered this node, so its first ping is on the way. */
+    void onRegistered() {
+        ticksSincePing = Math.min(ticksSincePing, OVERDUE_TICKS);
+    }
+
     void heardPeer() {
         ticksSinceAnyPeer = 0;
     }

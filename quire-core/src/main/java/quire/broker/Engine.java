@@ -114,7 +114,9 @@ public final class Engine implements Broker {
             } else {
                 journals.leaveAll();
             }
-            if (standing != Standing.STARTING) {
+            if (standing == Standing.STARTING) {
+                node.contact().onRegistered();
+            } else {
                 node.telemetry().describe(before, topology, host.elapsedNanos());
             }
             reviewStanding();
