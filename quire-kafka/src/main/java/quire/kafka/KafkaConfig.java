@@ -8,7 +8,8 @@ import java.time.Duration;
  * @param threads event loops
  * @param autoCreateTopics whether a Metadata request may create the topics that it names
  * @param defaultPartitions for a topic whose creator doesn't say
- * @param memoryBytes for requests being served; replies being sent and fetch sessions may each take as much again
+ * @param memoryBytes for writes being served. Replies being sent and fetch sessions may each take as much again, and
+ *     other requests half as much.
  * @param idleTimeout closes a connection that asks nothing for this long
  * @param stallTimeout closes a connection that takes this long to finish sending a request, or to read a reply
  */

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import quire.broker.Broker;
 import quire.broker.Standing;
+import quire.kafka.admin.ConfigAdmin;
+import quire.kafka.admin.LogAdmin;
 import quire.kafka.admin.TopicAdmin;
 import quire.kafka.cluster.Directory;
 import quire.kafka.fetch.FetchApi;
@@ -45,6 +47,8 @@ public final class KafkaServer implements AutoCloseable {
         handlers.addAll(new ClusterApis(directory, quorum).handlers());
         handlers.addAll(new OffsetApis(directory).handlers());
         handlers.addAll(topics.handlers());
+        handlers.addAll(new ConfigAdmin(directory, config).handlers());
+        handlers.addAll(new LogAdmin(directory).handlers());
         List<Route> routes = new ArrayList<>(
                 List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)));
         handlers.forEach(handler -> routes.add(Route.to(handler)));

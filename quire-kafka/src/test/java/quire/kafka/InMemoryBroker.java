@@ -39,15 +39,20 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public static final int JOURNALS = 3;
     private static final Member SELF = new Member(NODE, 1, 1);
 
+    private record HeldAppend(int sizeBytes, Runnable commit) {}
+
     private final ExecutorService engine = Executors.newSingleThreadExecutor();
     private final ClusterState cluster = new ClusterState();
     private final List<Listener> listeners = new CopyOnWriteArrayList<>();
     private final Map<Long, InMemoryJournal.Log> logs = new ConcurrentHashMap<>();
     private final Map<Integer, InMemoryJournal> led = new ConcurrentHashMap<>();
     private final AtomicLong producerIds = new AtomicLong();
-    private final List<Runnable> heldAppends = new ArrayList<>();
+    private final List<HeldAppend> heldAppends = new ArrayList<>();
     private boolean holdingAppends;
     private volatile Standing standing = Standing.SERVING;
+
+    final AtomicLong syncsAsked = new AtomicLong();
+    final AtomicLong leadershipLookups = new AtomicLong();
 
     /** What {@link #sync} answers. Tests put a pending or a false one here. */
     public volatile CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
@@ -112,7 +117,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         onEngine(() -> {
             holdingAppends = hold;
             if (!hold) {
-                heldAppends.forEach(Runnable::run);
+                heldAppends.forEach(held -> held.commit().run());
                 heldAppends.clear();
             }
         });
@@ -120,6 +125,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     public int heldAppends() {
         return ask(heldAppends::size).join();
+    }
+
+    boolean holdsBatchSmallerThan(int bytes) {
+        return ask(() -> heldAppends.stream().anyMatch(held -> held.sizeBytes() < bytes))
+                .join();
     }
 
     public void change(Change change) {
@@ -148,6 +158,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public @Nullable LedJournal led(int journal) {
+        leadershipLookups.incrementAndGet();
         return led.get(journal);
     }
 
@@ -156,7 +167,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         Runnable commit = () -> done.accept(commit(topic, partition, batch, expectedOffset));
         engine.execute(() -> {
             if (holdingAppends) {
-                heldAppends.add(commit);
+                heldAppends.add(new HeldAppend(batch.length, commit));
             } else {
                 commit.run();
             }
@@ -231,6 +242,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public CompletableFuture<Boolean> sync() {
+        syncsAsked.incrementAndGet();
         return synced.thenApplyAsync(answer -> answer, engine);
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.ApiException;
@@ -18,10 +17,14 @@ import quire.model.AdminResult;
 
 /** The commands that one request makes of the controller. They go together, and each gets its own answer. */
 final class Commands {
-    /** For a client that asks not to wait. We wait all the same, so that its answer is true. */
-    private static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
+    /** For a client that names no time, or asks not to wait. We wait all the same, so that its answer is true. */
+    static final int DEFAULT_TIMEOUT_MILLIS = 10_000;
 
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
+
+    interface Plan {
+        void addTo(Commands commands, SyncedTopics topics);
+    }
 
     private record Pending(AdminCommand command, Consumer<ApiError> answer) {}
 
@@ -34,17 +37,13 @@ final class Commands {
 
     /** Syncs the catalog, lets {@code plan} add its commands, and completes when all have been answered. */
     static CompletableFuture<Void> afterSync(
-            Directory directory,
-            RequestContext context,
-            int timeoutMillis,
-            boolean validateOnly,
-            BiConsumer<Commands, SyncedTopics> plan) {
+            Directory directory, RequestContext context, int timeoutMillis, boolean validateOnly, Plan plan) {
         return directory
                 .sync()
                 .thenComposeAsync(
                         synced -> {
                             Commands commands = new Commands(validateOnly);
-                            plan.accept(commands, new SyncedTopics(directory, synced));
+                            plan.addTo(commands, new SyncedTopics(directory, synced));
                             return commands.run(directory.broker(), timeoutMillis, context.executor());
                         },
                         context.executor());

@@ -1,10 +1,13 @@
 package quire.kafka.admin;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -73,11 +76,16 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     private CompletableFuture<CreateTopicsResponseData> create(
             RequestContext context, CreateTopicsRequestData request) {
         var response = new CreateTopicsResponseData();
+        Set<String> seen = new HashSet<>();
+        Set<String> repeated = request.topics().stream()
+                .map(CreatableTopic::name)
+                .filter(name -> !seen.add(name))
+                .collect(Collectors.toSet());
         Commands commands = new Commands(request.validateOnly());
         for (CreatableTopic topic : request.topics()) {
             var result = new CreatableTopicResult().setName(topic.name());
             response.topics().add(result);
-            commands.add(() -> checkCreation(topic, request), error -> {
+            commands.add(() -> checkCreation(topic, request, repeated), error -> {
                 result.setErrorCode(error.error().code()).setErrorMessage(error.message());
                 if (error.isSuccess()) {
                     describeCreated(topic, result);
@@ -88,10 +96,10 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
                 .thenApply(_ -> response);
     }
 
-    private AdminCommand checkCreation(CreatableTopic topic, CreateTopicsRequestData request) {
+    private AdminCommand checkCreation(CreatableTopic topic, CreateTopicsRequestData request, Set<String> repeated) {
         org.apache.kafka.common.internals.Topic.validate(topic.name());
         refuseIfInternal(topic.name());
-        if (request.topics().findAll(topic.name()).size() > 1) {
+        if (repeated.contains(topic.name())) {
             throw Errors.INVALID_REQUEST.exception("The request names this topic twice.");
         }
         if (!topic.assignments().isEmpty()) {
@@ -114,14 +122,13 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     private static Map<String, String> settingsOf(CreatableTopic topic) {
         Map<String, String> settings = new HashMap<>();
         for (var setting : topic.configs()) {
-            TopicSettings.check(setting.name(), setting.value())
-                    .ifPresent(value -> settings.put(setting.name(), value));
+            TopicSettings.put(settings, setting.name(), setting.value());
         }
         return settings;
     }
 
     private static AdminCommand creation(String name, int partitions, Map<String, String> settings) {
-        // Kafka's tools would take an id that starts with a dash for an option. These bits are its first character.
+        // A positive salt keeps the id's text from starting with a dash, which tools would take for an option.
         long salt = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
         return new AdminCommand.CreateTopic(name, partitions, settings, salt);
     }
@@ -132,7 +139,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
                 .setNumPartitions(partitionsOf(wanted))
                 .setReplicationFactor((short) JournalRow.COPIES);
         Map<String, String> settings = settingsOf(wanted);
-        for (TopicSettings.Setting setting : TopicSettings.ALL) {
+        for (Setting setting : TopicSettings.ALL) {
             ConfigSource source =
                     settings.containsKey(setting.name()) ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG;
             result.configs()
@@ -152,36 +159,33 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
         var response = new DeleteTopicsResponseData();
-        return Commands.afterSync(directory, context, request.timeoutMs(), false, (commands, topics) -> {
-                    for (DeleteTopicState each : wanted) {
-                        var result =
-                                new DeletableTopicResult().setName(each.name()).setTopicId(each.topicId());
-                        response.responses().add(result);
-                        commands.add(
-                                () -> new AdminCommand.DeleteTopic(topics.changeable(each.name(), each.topicId())
-                                        .number()),
-                                error -> result.setErrorCode(error.error().code())
-                                        .setErrorMessage(error.message()));
-                    }
-                })
+        Commands.Plan plan = (commands, topics) -> {
+            for (DeleteTopicState each : wanted) {
+                var result = new DeletableTopicResult().setName(each.name()).setTopicId(each.topicId());
+                response.responses().add(result);
+                commands.add(
+                        () -> new AdminCommand.DeleteTopic(
+                                topics.changeable(each.name(), each.topicId()).number()),
+                        error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+            }
+        };
+        return Commands.afterSync(directory, context, request.timeoutMs(), false, plan)
                 .thenApply(_ -> response);
     }
 
     private CompletableFuture<CreatePartitionsResponseData> grow(
             RequestContext context, CreatePartitionsRequestData request) {
         var response = new CreatePartitionsResponseData();
-        return Commands.afterSync(
-                        directory, context, request.timeoutMs(), request.validateOnly(), (commands, topics) -> {
-                            for (CreatePartitionsTopic each : request.topics()) {
-                                var result = new CreatePartitionsTopicResult().setName(each.name());
-                                response.results().add(result);
-                                commands.add(
-                                        () -> checkGrowth(each, topics.changeable(each.name(), Uuid.ZERO_UUID)),
-                                        error -> result.setErrorCode(
-                                                        error.error().code())
-                                                .setErrorMessage(error.message()));
-                            }
-                        })
+        Commands.Plan plan = (commands, topics) -> {
+            for (CreatePartitionsTopic each : request.topics()) {
+                var result = new CreatePartitionsTopicResult().setName(each.name());
+                response.results().add(result);
+                commands.add(
+                        () -> checkGrowth(each, topics.changeable(each.name(), Uuid.ZERO_UUID)),
+                        error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+            }
+        };
+        return Commands.afterSync(directory, context, request.timeoutMs(), request.validateOnly(), plan)
                 .thenApply(_ -> response);
     }
 

@@ -1,8 +1,9 @@
 package quire.kafka.admin;
 
+import static quire.kafka.admin.Setting.fixed;
+
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigType;
@@ -13,13 +14,6 @@ import quire.model.Topic;
 
 /** The topic settings that Quire knows. Each is either honoured or fixed; none is accepted and then ignored. */
 final class TopicSettings {
-    /** @param value the default, or the only value if it is fixed */
-    record Setting(String name, ConfigType type, String value, boolean fixed, String meaning) {
-        String valueIn(Map<String, String> settings) {
-            return settings.getOrDefault(name, value);
-        }
-    }
-
     static final List<Setting> ALL = List.of(
             limit(Topic.RETENTION_MS, Topic.DEFAULT_RETENTION_MILLIS, "How long messages are kept; -1 is for ever."),
             limit(Topic.RETENTION_BYTES, Topic.UNLIMITED, "How many bytes each partition keeps; -1 is unlimited."),
@@ -45,10 +39,6 @@ final class TopicSettings {
         return new Setting(name, ConfigType.LONG, Long.toString(defaultValue), false, meaning);
     }
 
-    private static Setting fixed(String name, ConfigType type, Object value, String reason) {
-        return new Setting(name, type, value.toString(), true, reason);
-    }
-
     static Setting named(String name) {
         return ALL.stream()
                 .filter(setting -> setting.name().equals(name))
@@ -58,18 +48,16 @@ final class TopicSettings {
                                 .formatted(name, ALL.stream().map(Setting::name).collect(Collectors.joining(", ")))));
     }
 
-    /** The value to keep in the catalog, which is none for a fixed setting. */
-    static Optional<String> check(String name, @Nullable String requested) {
+    /** Checks a value, and adds it to those for the catalog unless the setting is fixed. */
+    static void put(Map<String, String> settings, String name, @Nullable String requested) {
         Setting setting = named(name);
         String value = requested == null ? "" : requested.strip();
         if (!setting.fixed()) {
-            return Optional.of(Long.toString(parseLimit(name, value)));
-        }
-        if (!setting.value().equalsIgnoreCase(value)) {
+            settings.put(name, Long.toString(parseLimit(name, value)));
+        } else if (!setting.value().equalsIgnoreCase(value)) {
             throw new InvalidConfigurationException("%s is always %s, and can't be '%s'. %s"
                     .formatted(name, setting.value(), value, setting.meaning()));
         }
-        return Optional.empty();
     }
 
     private static long parseLimit(String name, String value) {

@@ -5,10 +5,10 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -114,11 +114,6 @@ public final class Directory {
         return sync.request();
     }
 
-    /** Like {@link #sync}, but true at once unless something is missing. */
-    public CompletableFuture<Boolean> syncIf(BooleanSupplier somethingIsMissing) {
-        return somethingIsMissing.getAsBoolean() ? sync() : CompletableFuture.completedFuture(true);
-    }
-
     /**
      * Locates partitions for an answer that says where they start or end. Those that are {@link Location.Here} were led
      * here at some time after the call, and those that are {@link Location.Unknown} truly are.
@@ -140,7 +135,7 @@ public final class Directory {
         return found;
     }
 
-    private static CompletableFuture<List<Location>> confirm(List<Location> found, Executor executor) {
+    private CompletableFuture<List<Location>> confirm(List<Location> found, Executor executor) {
         Map<LedJournal, CompletableFuture<Boolean>> confirmations = new HashMap<>();
         for (Location location : found) {
             if (location instanceof Location.Here here) {
@@ -150,16 +145,19 @@ public final class Directory {
         return CompletableFuture.allOf(confirmations.values().toArray(CompletableFuture[]::new))
                 .thenApplyAsync(
                         _ -> {
-                            found.replaceAll(location -> isDeposed(location, confirmations) ? NOT_LEADER : location);
+                            found.replaceAll(location ->
+                                    location instanceof Location.Here here && !isStillHere(here, confirmations)
+                                            ? NOT_LEADER
+                                            : location);
                             return found;
                         },
                         executor);
     }
 
-    private static boolean isDeposed(Location location, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
-        CompletableFuture<Boolean> confirmed =
-                location instanceof Location.Here here ? confirmations.get(here.journal()) : null;
-        return confirmed != null && !confirmed.join();
+    /** A partition that was deleted during the wait would look empty. */
+    private boolean isStillHere(Location.Here here, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
+        return Objects.requireNonNull(confirmations.get(here.journal())).join()
+                && !catalog().isDeleted(here.topic().number());
     }
 
     private static boolean has(Topic topic, int index) {

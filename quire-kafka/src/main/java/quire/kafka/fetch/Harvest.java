@@ -101,6 +101,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
             leftSomeBehind = true;
             backlogs.clear();
         }
+        backlogs.removeIf(backlog -> backlog.portion().error != Errors.NONE);
         int share = Math.max(1, room() / Math.max(1, backlogs.size()));
         List<CompletableFuture<DiskRead>> reads = new ArrayList<>();
         for (Backlog backlog : backlogs) {

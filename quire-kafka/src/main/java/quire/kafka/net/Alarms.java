@@ -3,6 +3,7 @@ package quire.kafka.net;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -14,6 +15,7 @@ public final class Alarms {
     private static final int EXACT_BELOW_MILLIS = 100;
 
     private final EventLoop eventLoop;
+    private final Executor mailbox;
     private final Long2ObjectMap<Alarm> ringsByDueMillis = new Long2ObjectOpenHashMap<>();
 
     public static final class Alarm {
@@ -25,6 +27,7 @@ public final class Alarms {
             this.action = action;
         }
 
+        /** An alarm that has just rung may still run its action. */
         public void cancel() {
             previous.next = next;
             next.previous = previous;
@@ -33,7 +36,8 @@ public final class Alarms {
         }
     }
 
-    Alarms(EventLoop eventLoop) {
+    Alarms(EventLoop eventLoop, Executor mailbox) {
+        this.mailbox = mailbox;
         this.eventLoop = eventLoop;
     }
 
@@ -60,7 +64,7 @@ public final class Alarms {
         while (head.next != head) {
             Alarm alarm = head.next;
             alarm.cancel();
-            alarm.action.run();
+            mailbox.execute(alarm.action);
         }
     }
 }

@@ -104,9 +104,9 @@ public final class ClientPort {
     public KafkaStats stats(long parkedFetches) {
         return new KafkaStats(
                 sum(loop -> loop.counters.connections.get()),
-                sum(loop -> loop.requests.waitingConnections()),
+                sum(loop -> loop.messages.waitingConnections() + loop.questions.waitingConnections()),
                 parkedFetches,
-                sum(loop -> loop.requests.usedBytes()),
+                sum(loop -> loop.messages.usedBytes() + loop.questions.usedBytes()),
                 sum(loop -> loop.replies().usedBytes()),
                 sum(loop -> loop.counters.requests.get()),
                 sum(loop -> loop.counters.bytesIn.get()),

@@ -25,24 +25,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     /** After this much work in one turn, the loop's other connections go first. */
     private static final long TURN_NANOS = 500_000;
-    /** The objects that serve a request, beyond its own bytes. */
-    private static final int REQUEST_OVERHEAD_BYTES = 512;
     /** Memory is set aside for a frame only once this much has come, so that a bare length reserves nothing. */
     private static final int EARNEST_BYTES = 4096;
     /** How long a stalled client keeps memory that others need. */
     private static final int SCARCE_STALL_SECONDS = 3;
-
-    /** This connection's use of one API. */
-    static final class Lane {
-        final Route route;
-        final Endpoint endpoint;
-        int unanswered;
-
-        Lane(Route route, Endpoint endpoint) {
-            this.route = route;
-            this.endpoint = endpoint;
-        }
-    }
 
     private enum State {
         OPEN,
@@ -70,7 +56,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private Progress progress = Progress.NEEDS_BYTES;
     private boolean attentionDue;
     private boolean held;
-    private long chargedBytes;
+
     /** Charged for the frame at the front of the inbox, or 0. */
     private int reservedBytes;
     /** When we began to wait for the client to send its next request, or the rest of it. */
@@ -181,8 +167,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return Progress.NEEDS_BYTES;
         }
         if (state == State.ABANDONED && route.key() != ApiKeys.PRODUCE) {
-            inbox.takeFrame();
             cancelReservation();
+            laneFor(route).stopWaiting();
+            inbox.skipFrame();
             return Progress.STARTED;
         }
         Lane lane = laneFor(route);
@@ -192,29 +179,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!whole) {
             return Progress.NEEDS_BYTES;
         }
-        start(lane, inbox.takeFrame());
+        start(lane);
         return Progress.STARTED;
     }
 
     private boolean reserve(Lane lane) {
-        int bytes = inbox.frameBytes() + REQUEST_OVERHEAD_BYTES;
-        if (held || lane.unanswered >= lane.route.maxUnanswered() || outbox.isBacklogged()) {
-            loop.requests.forget(this);
+        if (held || lane.isFull() || outbox.isBacklogged()) {
+            lane.stopWaiting();
             return false;
         }
-        if (!loop.requests.tryTake(this, chargedBytes, bytes)) {
-            return false;
-        }
-        chargedBytes += bytes;
-        reservedBytes = bytes;
+        reservedBytes = lane.reserve(inbox.frameBytes());
         waitingSinceSeconds = loop.seconds();
-        return true;
+        return reservedBytes > 0;
     }
 
-    private void start(Lane lane, ByteBuffer frame) {
+    private void start(Lane lane) {
+        ByteBuffer frame = inbox.frame();
         Exchange exchange = new Exchange(this, lane, RequestHeader.parse(frame), reservedBytes);
+        inbox.skipFrame();
         reservedBytes = 0;
-        lane.unanswered++;
+        lane.started();
         outbox.expect(exchange);
         loop.counters.requests.add(1);
         try {
@@ -233,7 +217,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 return lanes.get(i);
             }
         }
-        lanes.add(new Lane(route, route.endpoints().apply(loop)));
+        lanes.add(new Lane(this, route));
         return lanes.getLast();
     }
 
@@ -243,11 +227,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         outbox.finished(exchange);
         attendSoon();
-    }
-
-    void release(int bytes) {
-        chargedBytes -= bytes;
-        loop.requests.giveBack(bytes);
     }
 
     void hold(boolean hold) {
@@ -288,19 +267,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (inbox.size() == 0) {
             return outbox.isEmpty() && waited > loop.config.idleTimeout().toSeconds();
         }
-        boolean inTheWay = reservedBytes > 0 && loop.requests.waitingConnections() > 0;
+        boolean inTheWay = reservedBytes > 0 && frontLane().keepsOthersWaiting();
         return progress == Progress.NEEDS_BYTES && waited > (inTheWay ? scarceStall : stall);
     }
 
     private void discardInput() {
-        inbox.clear();
         cancelReservation();
-        loop.requests.forget(this);
+        inbox.clear();
+        lanes.forEach(Lane::stopWaiting);
     }
 
     private void cancelReservation() {
-        release(reservedBytes);
-        reservedBytes = 0;
+        if (reservedBytes > 0) {
+            frontLane().release(reservedBytes);
+            reservedBytes = 0;
+        }
+    }
+
+    private Lane frontLane() {
+        return laneFor(routes.find(inbox.apiKey(), inbox.apiVersion()));
     }
 
     /** Reads a large frame in large steps, and otherwise little that a pause would leave waiting in memory. */
@@ -321,7 +306,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                     if (reservedBytes > 0) {
                         return Math.clamp(inbox.missingBytes(), 1, LARGEST_BYTES);
                     }
-                    return loop.requests.isScarce() ? EARNEST_BYTES : USUAL_BYTES;
+                    return loop.messages.isScarce() ? EARNEST_BYTES : USUAL_BYTES;
                 }
             };
         }

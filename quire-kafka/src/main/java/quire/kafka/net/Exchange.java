@@ -19,7 +19,7 @@ public final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final int LARGE_REQUEST_BYTES = 16 << 10;
 
-    final Connection.Lane lane;
+    final Lane lane;
     private final Connection connection;
     private final RequestHeader header;
     private int chargedBytes;
@@ -27,7 +27,7 @@ public final class Exchange {
     private @Nullable Reply reply;
     private volatile boolean large;
 
-    Exchange(Connection connection, Connection.Lane lane, RequestHeader header, int chargedBytes) {
+    Exchange(Connection connection, Lane lane, RequestHeader header, int chargedBytes) {
         this.connection = connection;
         this.lane = lane;
         this.header = header;
@@ -73,7 +73,7 @@ public final class Exchange {
 
     /** Stops charging the connection for the request, because nothing of it is kept. */
     public void releaseRequest() {
-        connection.release(chargedBytes);
+        lane.release(chargedBytes);
         chargedBytes = 0;
     }
 

@@ -12,8 +12,8 @@ import quire.kafka.ApiHandler;
 /** Runs an {@link ApiHandler}: on the loop if the request is small, and otherwise in the background. */
 record HandlerEndpoint(ApiHandler handler) implements Endpoint {
     /** A few bytes of these can ask for megabytes. */
-    private static final Set<ApiKeys> REPORTS = EnumSet.of(
-            ApiKeys.LIST_GROUPS, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_LOG_DIRS, ApiKeys.LIST_CONFIG_RESOURCES);
+    private static final Set<ApiKeys> REPORTS =
+            EnumSet.of(ApiKeys.LIST_GROUPS, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_LOG_DIRS);
 
     @Override
     public void serve(Exchange exchange, ByteBuffer body) {

@@ -66,12 +66,13 @@ final class Inbox {
         return Math.max(0, LENGTH_BYTES + frameBytes() - size());
     }
 
-    /** Valid until the next call that changes this inbox. */
-    ByteBuffer takeFrame() {
-        int length = frameBytes();
-        ByteBuffer frame = bytes.nioBuffer(bytes.readerIndex() + LENGTH_BYTES, length);
-        bytes.skipBytes(LENGTH_BYTES + length);
-        return frame;
+    /** Valid until bytes are next added or dropped. */
+    ByteBuffer frame() {
+        return bytes.nioBuffer(bytes.readerIndex() + LENGTH_BYTES, frameBytes());
+    }
+
+    void skipFrame() {
+        bytes.skipBytes(LENGTH_BYTES + frameBytes());
     }
 
     /** Keeps only what is unread, with room for so many bytes more. */

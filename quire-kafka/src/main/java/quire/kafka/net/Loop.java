@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.KafkaConfig;
@@ -26,6 +27,8 @@ import quire.kafka.KafkaConfig;
 public final class Loop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
     private static final int MAIL_PER_TURN = 4096;
+    /** A question lives on the heap as objects, and so does its answer. */
+    private static final int QUESTION_EXPANSION = 16;
 
     static final class Counters {
         final Counter connections = new Counter();
@@ -36,7 +39,11 @@ public final class Loop implements Executor {
     }
 
     final Counters counters = new Counters();
-    final RequestMemory requests;
+    /** For Produce and Fetch. */
+    final RequestMemory messages;
+    /** For the other APIs. Apart, so that a monitoring tool's huge question never pauses a producer. */
+    final RequestMemory questions;
+
     final KafkaConfig config;
 
     private final EventLoop eventLoop;
@@ -57,9 +64,11 @@ public final class Loop implements Executor {
         this.eventLoop = eventLoop;
         this.allocator = allocator;
         this.config = config;
-        requests = new RequestMemory(config.memoryBytes() / config.threads());
-        replies = new ReplyMemory(config.memoryBytes() / config.threads());
-        alarms = new Alarms(eventLoop);
+        long share = config.memoryBytes() / config.threads();
+        messages = new RequestMemory(share, 1);
+        questions = new RequestMemory(share / 2, QUESTION_EXPANSION);
+        replies = new ReplyMemory(share);
+        alarms = new Alarms(eventLoop, this);
         background = new Helper("kafka-background", replies::isExhausted);
         inspector = new Helper("kafka-inspector", () -> false);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
@@ -92,6 +101,10 @@ public final class Loop implements Executor {
     /** Checks batches that inflate too far to be checked on the loop. Apart, so that writes never wait for reports. */
     public Executor inspector() {
         return inspector;
+    }
+
+    RequestMemory memoryFor(ApiKeys key) {
+        return key == ApiKeys.PRODUCE || key == ApiKeys.FETCH ? messages : questions;
     }
 
     /** A clock for deadlines that costs nothing to read, and stands still while this process does. */
@@ -154,9 +167,9 @@ public final class Loop implements Executor {
         } finally {
             inTurn = false;
             turnScheduled.set(false);
-        }
-        if (!mailbox.isEmpty() || !needAttention.isEmpty()) {
-            scheduleTurn();
+            if (!mailbox.isEmpty() || !needAttention.isEmpty()) {
+                scheduleTurn();
+            }
         }
     }
 

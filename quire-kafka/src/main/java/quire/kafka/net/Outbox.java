@@ -48,7 +48,7 @@ final class Outbox {
         long bytes = 0;
         while (!exchanges.isEmpty() && exchanges.element().isFinished()) {
             Exchange exchange = exchanges.remove();
-            exchange.lane.unanswered--;
+            exchange.lane.answered();
             finishedCount--;
             Reply reply = exchange.encodedReply();
             if (reply != null) {

@@ -1,0 +1,127 @@
+package quire.kafka.admin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import quire.kafka.ApiHandler;
+import quire.kafka.KafkaConfig;
+import quire.kafka.RequestContext;
+import quire.kafka.cluster.Directory;
+import quire.model.AdminCommand;
+import quire.model.Topic;
+
+/** DescribeConfigs, IncrementalAlterConfigs, and the older AlterConfigs, which is all that some clients have. */
+public record ConfigAdmin(Directory directory, KafkaConfig config) {
+    private static final int MAX_FRAME_BYTES = 4 << 20;
+
+    public List<ApiHandler> handlers() {
+        return List.of(
+                ApiHandler.of(
+                        ApiKeys.DESCRIBE_CONFIGS, DescribeConfigsRequestData.class, MAX_FRAME_BYTES, this::describe),
+                ApiHandler.of(ApiKeys.ALTER_CONFIGS, AlterConfigsRequestData.class, MAX_FRAME_BYTES, this::replace),
+                ApiHandler.of(
+                        ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+                        IncrementalAlterConfigsRequestData.class,
+                        MAX_FRAME_BYTES,
+                        this::amend));
+    }
+
+    /** Syncs first, so that it shows a change that was just made through another node. */
+    private CompletableFuture<DescribeConfigsResponseData> describe(
+            RequestContext context, DescribeConfigsRequestData request) {
+        return directory
+                .sync()
+                .thenApplyAsync(
+                        synced -> new ConfigReport(new SyncedTopics(directory, synced), config, request).build(),
+                        context.executor());
+    }
+
+    private CompletableFuture<AlterConfigsResponseData> replace(
+            RequestContext context, AlterConfigsRequestData request) {
+        var response = new AlterConfigsResponseData();
+        Commands.Plan plan = (commands, topics) -> {
+            for (var resource : request.resources()) {
+                var result = new AlterConfigsResponseData.AlterConfigsResourceResponse()
+                        .setResourceType(resource.resourceType())
+                        .setResourceName(resource.resourceName());
+                response.responses().add(result);
+                commands.add(
+                        () -> replacement(topicFor(resource.resourceType(), resource.resourceName(), topics), resource),
+                        error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+            }
+        };
+        return Commands.afterSync(directory, context, Commands.DEFAULT_TIMEOUT_MILLIS, request.validateOnly(), plan)
+                .thenApply(_ -> response);
+    }
+
+    private static AdminCommand replacement(Topic topic, AlterConfigsRequestData.AlterConfigsResource resource) {
+        Map<String, String> set = new HashMap<>();
+        resource.configs().forEach(setting -> TopicSettings.put(set, setting.name(), setting.value()));
+        List<String> unset = TopicSettings.ALL.stream()
+                .filter(setting -> !setting.fixed() && !set.containsKey(setting.name()))
+                .map(Setting::name)
+                .toList();
+        return new AdminCommand.ConfigureTopic(topic.number(), set, unset);
+    }
+
+    private CompletableFuture<IncrementalAlterConfigsResponseData> amend(
+            RequestContext context, IncrementalAlterConfigsRequestData request) {
+        var response = new IncrementalAlterConfigsResponseData();
+        Commands.Plan plan = (commands, topics) -> {
+            for (var resource : request.resources()) {
+                var result = new IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse()
+                        .setResourceType(resource.resourceType())
+                        .setResourceName(resource.resourceName());
+                response.responses().add(result);
+                commands.add(
+                        () -> amendment(topicFor(resource.resourceType(), resource.resourceName(), topics), resource),
+                        error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
+            }
+        };
+        return Commands.afterSync(directory, context, Commands.DEFAULT_TIMEOUT_MILLIS, request.validateOnly(), plan)
+                .thenApply(_ -> response);
+    }
+
+    private static AdminCommand amendment(
+            Topic topic, IncrementalAlterConfigsRequestData.AlterConfigsResource resource) {
+        Map<String, String> set = new HashMap<>();
+        List<String> unset = new ArrayList<>();
+        for (var change : resource.configs()) {
+            Setting setting = TopicSettings.named(change.name());
+            if (set.containsKey(setting.name()) || unset.contains(setting.name())) {
+                throw Errors.INVALID_REQUEST.exception("The request changes " + setting.name() + " twice.");
+            }
+            byte operation = change.configOperation();
+            if (operation == OpType.DELETE.id()) {
+                unset.add(setting.name());
+            } else if (operation == OpType.SET.id() || (operation == OpType.APPEND.id() && setting.isList())) {
+                // The only list is fixed at one item, so appending is right exactly when setting would be.
+                TopicSettings.put(set, setting.name(), change.value());
+            } else {
+                throw Errors.INVALID_CONFIG.exception(setting.name() + " can only be set or deleted.");
+            }
+        }
+        return new AdminCommand.ConfigureTopic(topic.number(), set, unset);
+    }
+
+    private static Topic topicFor(byte resourceType, String name, SyncedTopics topics) {
+        if (resourceType != ConfigResource.Type.TOPIC.id()) {
+            throw Errors.INVALID_REQUEST.exception(
+                    "Only topics' settings can be changed this way. A node's are given to it when it starts.");
+        }
+        return topics.changeable(name, Uuid.ZERO_UUID);
+    }
+}

@@ -1,0 +1,127 @@
+package quire.kafka.admin;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
+import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsPartition;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsResult;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData.DescribeLogDirsTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DeleteRecordsRequest;
+import quire.broker.Outcome;
+import quire.kafka.ApiHandler;
+import quire.kafka.InternalTopics;
+import quire.kafka.RequestContext;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Location;
+import quire.kafka.cluster.PartitionRef;
+
+/** DeleteRecords and DescribeLogDirs: what partitions hold. */
+public record LogAdmin(Directory directory) {
+    private static final int MAX_FRAME_BYTES = 4 << 20;
+    /** No partition has a folder of its own, so there is one notional folder for all. */
+    private static final String LOG_DIR = "/journals";
+
+    public List<ApiHandler> handlers() {
+        return List.of(
+                ApiHandler.of(ApiKeys.DELETE_RECORDS, DeleteRecordsRequestData.class, MAX_FRAME_BYTES, this::trim),
+                ApiHandler.of(
+                        ApiKeys.DESCRIBE_LOG_DIRS,
+                        DescribeLogDirsRequestData.class,
+                        MAX_FRAME_BYTES,
+                        (_, request) -> CompletableFuture.completedFuture(sizes(request))));
+    }
+
+    private CompletableFuture<DeleteRecordsResponseData> trim(
+            RequestContext context, DeleteRecordsRequestData request) {
+        List<Directory.Question> questions = request.topics().stream()
+                .flatMap(topic -> topic.partitions().stream()
+                        .map(partition -> new Directory.Question(
+                                PartitionRef.named(topic.name(), partition.partitionIndex()), Directory.NO_EPOCH)))
+                .toList();
+        return directory
+                .locateForCertain(questions, context.executor())
+                .thenComposeAsync(found -> trim(request, found.iterator()), context.executor());
+    }
+
+    private static CompletableFuture<DeleteRecordsResponseData> trim(
+            DeleteRecordsRequestData request, Iterator<Location> locations) {
+        var response = new DeleteRecordsResponseData();
+        List<CompletableFuture<?>> trims = new ArrayList<>();
+        for (var topic : request.topics()) {
+            var results = new DeleteRecordsTopicResult().setName(topic.name());
+            response.topics().add(results);
+            for (var partition : topic.partitions()) {
+                var result = new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
+                results.partitions().add(result);
+                Location location = locations.next();
+                trims.add(trim(location, partition.offset()).thenAccept(error -> {
+                    long start =
+                            error == Errors.NONE && location instanceof Location.Here here ? here.startOffset() : -1;
+                    result.setErrorCode(error.code()).setLowWatermark(start);
+                }));
+            }
+        }
+        return CompletableFuture.allOf(trims.toArray(CompletableFuture[]::new)).thenApply(_ -> response);
+    }
+
+    private static CompletableFuture<Errors> trim(Location location, long wanted) {
+        if (!(location instanceof Location.Here here)) {
+            return CompletableFuture.completedFuture(location.error());
+        }
+        if (InternalTopics.contains(here.topic().name())) {
+            return CompletableFuture.completedFuture(Errors.INVALID_TOPIC_EXCEPTION);
+        }
+        long offset = wanted == DeleteRecordsRequest.HIGH_WATERMARK ? here.nextOffset() : wanted;
+        if (offset < 0 || offset > here.nextOffset()) {
+            return CompletableFuture.completedFuture(Errors.OFFSET_OUT_OF_RANGE);
+        }
+        if (offset <= here.startOffset()) {
+            return CompletableFuture.completedFuture(Errors.NONE);
+        }
+        // A trim is safe to repeat, and this is the error after which admin clients do repeat it.
+        return here.journal()
+                .trim(here.topic(), here.index(), offset)
+                .thenApply(outcome -> outcome == Outcome.OK ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    /** Lists the partitions that this node leads, so a sum over all nodes counts each message once. */
+    private DescribeLogDirsResponseData sizes(DescribeLogDirsRequestData request) {
+        var folder = new DescribeLogDirsResult().setLogDir(LOG_DIR);
+        if (request.topics() == null) {
+            directory
+                    .catalog()
+                    .topics()
+                    .forEach(topic -> addSizes(topic.name(), IntStream.range(0, topic.partitionCount()), folder));
+        } else {
+            request.topics()
+                    .forEach(topic ->
+                            addSizes(topic.topic(), topic.partitions().stream().mapToInt(Integer::intValue), folder));
+        }
+        return new DescribeLogDirsResponseData().setResults(List.of(folder));
+    }
+
+    private void addSizes(String topic, IntStream indexes, DescribeLogDirsResult folder) {
+        var sizes = new DescribeLogDirsTopic().setName(topic);
+        indexes.forEach(index -> {
+            if (directory.locate(PartitionRef.named(topic, index), Directory.NO_EPOCH) instanceof Location.Here here) {
+                sizes.partitions()
+                        .add(new DescribeLogDirsPartition()
+                                .setPartitionIndex(index)
+                                .setPartitionSize(here.journal().retainedBytes(here.partitionId())));
+            }
+        });
+        if (!sizes.partitions().isEmpty()) {
+            folder.topics().add(sizes);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.fetch;
+import static quire.kafka.Requests.firstError;
+import static quire.kafka.Requests.outcome;
+import static quire.kafka.Requests.partitions;
+import static quire.kafka.Requests.send;
+import static quire.kafka.Requests.values;
+import static quire.kafka.Requests.write;
+import static quire.kafka.TestServer.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Change;
+import quire.model.Topic;
+
+class FetchTest {
+    private static final String ORDERS = "shop.orders";
+
+    private final TestServer node = new TestServer(config -> config.withMemoryBytes(4 << 20));
+    private final Topic topic = node.broker.createTopic(ORDERS, 20_000);
+    private final RawClient consumer = new RawClient(node.port);
+    private final RawClient producer = new RawClient(node.port);
+
+    @AfterEach
+    void stop() {
+        consumer.close();
+        producer.close();
+        await(
+                "all memory is given back",
+                () -> node.stats().heldReplyBytes() == 0 && node.stats().parkedFetches() == 0);
+        node.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 7, 11, 12, 13, 18})
+    void aParkedFetchIsAnsweredWhenItsPartitionGetsData(int version) {
+        consumer.send(fetch(topic, 0, 0), version);
+        awaitParked();
+
+        write(producer, ORDERS, 1, batch("paid"));
+
+        assertThat(values(reply())).containsExactly("paid");
+    }
+
+    @Test
+    void aFetchWaitsItsTimeForNothing() {
+        long began = System.nanoTime();
+
+        var response = consumer.call(fetch(topic, 0).setMaxWaitMs(150), FetchResponseData.class);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofMillis(150));
+        assertThat(partitions(response))
+                .singleElement()
+                .extracting("highWatermark")
+                .isEqualTo(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFetchWaitsForItsMinimumOfBytes(boolean firstFromDisk) {
+        write(producer, ORDERS, 0, batch("small"));
+        node.broker.readsFromDisk = firstFromDisk;
+        consumer.send(fetch(topic, 0).setMinBytes(1000));
+        awaitParked();
+        node.broker.readsFromDisk = false;
+
+        write(producer, ORDERS, 0, batch("still small"));
+        write(producer, ORDERS, 0, batch("x".repeat(1000)));
+
+        assertThat(values(reply())).containsExactly("small", "still small", "x".repeat(1000));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyTheFirstBatchMayExceedTheLimit(boolean fromDisk) {
+        node.broker.readsFromDisk = fromDisk;
+        write(producer, ORDERS, 0, batch("first"));
+        write(producer, ORDERS, 0, batch("second"));
+        write(producer, ORDERS, 1, batch("other"));
+
+        consumer.send(fetch(topic, 0, 0).setMaxBytes(10));
+
+        assertThat(values(reply())).containsExactly("first");
+    }
+
+    @Test
+    void anIncrementalFetchLooksOnlyAtWhatChanged() {
+        int session = openSession(5000);
+        long lookups = node.broker.leadershipLookups.get();
+
+        consumer.send(fetch(topic).setSessionId(session).setSessionEpoch(1).setMaxWaitMs(10));
+        assertThat(partitions(reply())).isEmpty();
+        assertThat(node.broker.leadershipLookups).hasValue(lookups);
+
+        consumer.send(fetch(topic).setSessionId(session).setSessionEpoch(2));
+        write(producer, ORDERS, 4321, batch("paid"));
+        assertThat(partitions(reply())).extracting("partitionIndex").containsExactly(4321);
+        assertThat(node.broker.leadershipLookups.get() - lookups).isLessThan(5);
+    }
+
+    @Test
+    void aSessionServesItsPartitionsInTurnAndForgetsThoseItIsToldTo() {
+        int session = openSession(2);
+        write(producer, ORDERS, 0, batch("zero"));
+        write(producer, ORDERS, 1, batch("one"));
+
+        List<String> served = new ArrayList<>();
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            consumer.send(
+                    fetch(topic).setSessionId(session).setSessionEpoch(epoch).setMaxBytes(1));
+            served.addAll(values(reply()));
+        }
+        assertThat(served).containsExactly("zero", "one", "zero");
+
+        var forgotten = new FetchRequestData.ForgottenTopic()
+                .setTopicId(fetch(topic, 0).topics().getFirst().topicId())
+                .setPartitions(List.of(1));
+        consumer.send(fetch(topic).setSessionId(session).setSessionEpoch(4).setForgottenTopicsData(List.of(forgotten)));
+        assertThat(values(reply())).containsExactly("zero");
+    }
+
+    @Test
+    void aSessionBelongsToItsConnectionAndItsEpoch() {
+        int session = openSession(1);
+
+        var stolen = producer.call(fetch(topic).setSessionId(session).setSessionEpoch(1), FetchResponseData.class);
+        var skipped = consumer.call(fetch(topic).setSessionId(session).setSessionEpoch(2), FetchResponseData.class);
+
+        assertThat(stolen.errorCode()).isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+        assertThat(skipped.errorCode()).isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+    }
+
+    @Test
+    void aSessionThatWouldNotFitInMemoryIsDeclinedButServed() {
+        write(producer, ORDERS, 19_999, batch("paid"));
+
+        consumer.send(fetch(topic, new long[20_000]).setSessionEpoch(0));
+        var response = reply();
+
+        assertThat(response.sessionId()).isZero();
+        assertThat(values(response)).containsExactly("paid");
+        assertThat(openSession(5000)).isNotZero();
+    }
+
+    @Test
+    void aParkedFetchLearnsAtOnceOfANewLeader() {
+        node.broker.addNode(2, 1234);
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.setLeader(0, 2);
+
+        var response = reply();
+        assertThat(firstError(response)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(partitions(response).getFirst().currentLeader().leaderId()).isEqualTo(2);
+        assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(1234);
+    }
+
+    @Test
+    void aParkedFetchLearnsAtOnceThatItsTopicIsGone() {
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.change(new Change.RemoveTopic(topic.number()));
+
+        assertThat(firstError(reply())).isEqualTo(Errors.UNKNOWN_TOPIC_ID);
+    }
+
+    @Test
+    void aParkedFetchDoesNotKeepLaterRepliesWaiting() {
+        consumer.send(fetch(topic, 0));
+        send(consumer, ORDERS, 1, batch("elsewhere"));
+
+        assertThat(values(reply())).isEmpty();
+        assertThat(outcome(consumer)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void onlyAConfirmedLeaderSaysThatAnOffsetIsOutOfRange() {
+        consumer.send(fetch(topic, 5));
+        assertThat(firstError(reply())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+
+        node.broker.confirmed = CompletableFuture.completedFuture(false);
+        consumer.send(fetch(topic, 5));
+        assertThat(firstError(reply())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,FENCED_LEADER_EPOCH", "1,NONE", "2,UNKNOWN_LEADER_EPOCH"})
+    void aClientWithAnotherLeaderEpochIsToldToRetry(int epoch, Errors expected) {
+        var request = fetch(topic, 0).setMaxWaitMs(0);
+        request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(epoch);
+
+        consumer.send(request);
+
+        assertThat(firstError(reply())).isEqualTo(expected);
+    }
+
+    private int openSession(int partitions) {
+        consumer.send(fetch(topic, new long[partitions]).setSessionEpoch(0).setMaxWaitMs(0));
+        return reply().sessionId();
+    }
+
+    private FetchResponseData reply() {
+        return consumer.receive(FetchResponseData.class);
+    }
+
+    private void awaitParked() {
+        await("the fetch is parked", () -> node.stats().parkedFetches() == 1);
+    }
+}

@@ -1,0 +1,255 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.PRODUCE_BY_NAME;
+import static quire.kafka.Requests.acknowledgement;
+import static quire.kafka.Requests.asRecords;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.fetch;
+import static quire.kafka.Requests.partitions;
+import static quire.kafka.Requests.produce;
+import static quire.kafka.Requests.records;
+import static quire.kafka.Requests.send;
+import static quire.kafka.Requests.write;
+import static quire.kafka.TestServer.await;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import quire.model.JournalRow;
+import quire.model.Topic;
+
+class ProduceTest {
+    private static final String ORDERS = "shop.orders";
+
+    private final TestServer node = new TestServer();
+    private final Topic topic = node.broker.createTopic(ORDERS, 2);
+    private final RawClient client = new RawClient(node.port);
+
+    @AfterEach
+    void stop() {
+        client.close();
+        node.close();
+    }
+
+    @Test
+    void pipelinedRequestsShareACommitAndAreAnsweredInOrder() {
+        node.broker.holdAppends(true);
+        for (int i = 0; i < 100; i++) {
+            send(client, ORDERS, 0, batch("order " + i));
+        }
+        client.send(new ApiVersionsRequestData(), 3);
+        await("all the batches have reached the engine", () -> node.broker.heldAppends() == 100);
+
+        node.broker.holdAppends(false);
+        for (int i = 0; i < 100; i++) {
+            assertThat(acknowledgement(client).baseOffset()).isEqualTo(i);
+        }
+        client.receive(ApiVersionsResponseData.class);
+    }
+
+    static Stream<Arguments> badBatches() {
+        byte[] good = bytesOf(batch("a", "b"));
+        var gzip = MemoryRecords.withRecords(Compression.gzip().build(), records("a", "b"));
+        // One bare Snappy block that says it will need 2 GiB.
+        byte[] greedy = Arrays.copyOf(good, 66);
+        ByteBuffer.wrap(greedy).putInt(8, 54).put(22, (byte) 2).put(61, new byte[] {-1, -1, -1, -1, 7});
+        return Stream.of(
+                bad(
+                        "a flipped bit",
+                        Errors.CORRUPT_MESSAGE,
+                        ByteBuffer.wrap(good.clone()).put(70, (byte) 99).array()),
+                bad("half a batch", Errors.CORRUPT_MESSAGE, Arrays.copyOf(good, 64)),
+                bad("nothing", Errors.INVALID_RECORD, new byte[0]),
+                bad(
+                        "two batches",
+                        Errors.INVALID_RECORD,
+                        ByteBuffer.allocate(2 * good.length).put(good).put(good).array()),
+                bad(
+                        "an old format",
+                        Errors.INVALID_RECORD,
+                        bytesOf(MemoryRecords.withRecords((byte) 1, Compression.NONE, records("a")))),
+                bad("a last offset beyond its records", Errors.INVALID_RECORD, forged(good, b -> b.putInt(23, 9))),
+                bad(
+                        "more records claimed than held",
+                        Errors.INVALID_RECORD,
+                        forged(good, b -> b.putInt(23, 2).putInt(57, 3))),
+                bad(
+                        "the same, compressed",
+                        Errors.INVALID_RECORD,
+                        forged(bytesOf(gzip), b -> b.putInt(23, 2).putInt(57, 3))),
+                bad("a gap in its offsets", Errors.INVALID_RECORD, forged(good, b -> b.put(64, (byte) 2))),
+                bad("a record of the wrong length", Errors.INVALID_RECORD, forged(good, b -> b.put(61, (byte) 16))),
+                bad("a codec it doesn't use", Errors.INVALID_RECORD, forged(good, b -> b.put(22, (byte) 4))),
+                bad("a codec that doesn't exist", Errors.INVALID_RECORD, forged(good, b -> b.put(22, (byte) 7))),
+                bad("a greedy Snappy block", Errors.INVALID_RECORD, forged(greedy, _ -> {})),
+                bad("a transaction", Errors.INVALID_RECORD, forged(good, b -> b.put(22, (byte) 0x10))),
+                bad("a control record", Errors.INVALID_RECORD, forged(good, b -> b.put(22, (byte) 0x20))),
+                bad("a producer without a sequence", Errors.INVALID_RECORD, forged(good, b -> b.putLong(43, 5))),
+                bad("too many bytes", Errors.MESSAGE_TOO_LARGE, bytesOf(batch("x".repeat(3 << 20)))),
+                bad("a decompression bomb", Errors.MESSAGE_TOO_LARGE, bytesOf(zeros(130))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("badBatches")
+    void aBadBatchIsRefusedAndLeavesNoTrace(byte[] bad, Errors expected) {
+        assertThat(write(client, ORDERS, 0, asRecords(bad))).isEqualTo(expected);
+
+        send(client, ORDERS, 0, batch("good"));
+        assertThat(acknowledgement(client).baseOffset()).isZero();
+    }
+
+    @Test
+    void aWrongLargestTimestampIsCorrected() {
+        write(client, ORDERS, 0, asRecords(forged(bytesOf(batch("a")), b -> b.putLong(35, -1))));
+
+        var records = (MemoryRecords) partitions(client.call(fetch(topic, 0), FetchResponseData.class))
+                .getFirst()
+                .records();
+        assertThat(records.firstBatch().isValid()).isTrue();
+        assertThat(records.firstBatch().maxTimestamp()).isEqualTo(1000);
+    }
+
+    @Test
+    void aBatchThatIsSlowToCheckIsNotOvertaken() {
+        send(client, ORDERS, 0, zeros(20));
+        send(client, ORDERS, 0, batch("small"));
+
+        assertThat(acknowledgement(client).baseOffset()).isZero();
+        assertThat(acknowledgement(client).baseOffset()).isEqualTo(20);
+    }
+
+    @Test
+    void aTopicIsUnknownOnlyOnceTheControllerHasSaidSo() {
+        assertThat(write(client, "shop.missing", 0, batch("a"))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(write(client, ORDERS, 2, batch("a"))).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+        node.broker.synced = CompletableFuture.completedFuture(false);
+        assertThat(write(client, "shop.missing", 0, batch("a"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void aBatchThatWaitsForItsTopicIsNotOvertaken() {
+        node.broker.synced = new CompletableFuture<>();
+        send(client, "shop.new", 0, batch("first"));
+        await("the first batch is waiting", () -> node.broker.syncsAsked.get() == 1);
+        node.broker.createTopic("shop.new", 1);
+        long received = node.stats().bytesIn();
+        send(client, "shop.new", 0, batch("second"));
+        await("the second batch has come", () -> node.stats().bytesIn() > received);
+        node.broker.synced.complete(true);
+
+        assertThat(acknowledgement(client).baseOffset()).isZero();
+        assertThat(acknowledgement(client).baseOffset()).isEqualTo(1);
+    }
+
+    @Test
+    void aRefusedBatchIsNotOvertakenWhenLeadershipArrivesJustAfterIt() {
+        node.broker.setLeader(0, JournalRow.NOBODY);
+        assertThat(write(client, ORDERS, 0, idempotent(0))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(write(client, ORDERS, 0, idempotent(0))).isEqualTo(Errors.NONE);
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aRefusalNamesTheNewLeader() {
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(0, 2);
+
+        send(client, ORDERS, 0, batch("a"));
+        var response = client.receive(ProduceResponseData.class);
+
+        var hint = response.responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .getFirst()
+                .currentLeader();
+        assertThat(List.of(hint.leaderId(), hint.leaderEpoch())).containsExactly(2, 2);
+        assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(1234);
+    }
+
+    @Test
+    void clientsCannotWriteToTheGroupsTopic() {
+        node.broker.createTopic(InternalTopics.GROUPS, 1);
+
+        assertThat(write(client, InternalTopics.GROUPS, 0, batch("a"))).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    }
+
+    @Test
+    void unacknowledgedWritesCountEvenIfTheirProducerHasLeft() {
+        node.broker.holdAppends(true);
+        try (RawClient hasty = new RawClient(node.port)) {
+            // More than may be outstanding at once, so the last are still unread when it leaves.
+            for (int i = 0; i < 4200; i++) {
+                hasty.send(produce(ORDERS, 0, batch("a")).setAcks((short) 0), PRODUCE_BY_NAME);
+            }
+        }
+        await(
+                "the producer has gone",
+                () -> node.stats().requests() >= 4096 && node.stats().connections() == 1);
+        node.broker.holdAppends(false);
+
+        await("all are appended", () -> node.broker.log(topic.partitionId(0)).nextOffset == 4200);
+        assertThat(node.stats().bytesOut()).isZero();
+    }
+
+    @Test
+    void aMisdirectedWriteWithoutAcknowledgementClosesItsConnection() {
+        node.broker.setLeader(0, JournalRow.NOBODY);
+
+        client.send(produce(ORDERS, 0, batch("a")).setAcks((short) 0), PRODUCE_BY_NAME);
+
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    private static MemoryRecords idempotent(int sequence) {
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, records("a"));
+    }
+
+    private static MemoryRecords zeros(int mebibytes) {
+        SimpleRecord[] records = new SimpleRecord[mebibytes];
+        Arrays.fill(records, new SimpleRecord(1000, new byte[1 << 20]));
+        return MemoryRecords.withRecords(Compression.zstd().build(), records);
+    }
+
+    private static Arguments bad(String name, Errors expected, byte[] batch) {
+        return Arguments.of(Named.of(name, batch), expected);
+    }
+
+    private static byte[] bytesOf(MemoryRecords records) {
+        byte[] bytes = new byte[records.sizeInBytes()];
+        records.buffer().get(bytes);
+        return bytes;
+    }
+
+    /** A changed batch with a checksum to match. */
+    private static byte[] forged(byte[] batch, Consumer<ByteBuffer> change) {
+        ByteBuffer copy = ByteBuffer.wrap(batch.clone());
+        change.accept(copy);
+        CRC32C crc = new CRC32C();
+        crc.update(copy.array(), 21, batch.length - 21);
+        return copy.putInt(17, (int) crc.getValue()).array();
+    }
+}
