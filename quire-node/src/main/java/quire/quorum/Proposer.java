@@ -43,6 +43,8 @@ final class Proposer {
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().daemon().name("quorum-propose").factory());
 
+    private volatile Timestamp lastCommit = Timestamp.currentTime();
+
     Proposer(Leadership leadership) {
         this.leadership = leadership;
         this.division = leadership.division();
@@ -80,7 +82,8 @@ final class Proposer {
     void check() {
         if (leadership.isCutOff()) {
             resign("it can't reach a majority");
-        } else if (unanswered.values().stream().anyMatch(since -> since.elapsedTimeMs() > STALLED_AFTER_MILLIS)) {
+        } else if (lastCommit.elapsedTimeMs() > STALLED_AFTER_MILLIS
+                && unanswered.values().stream().anyMatch(since -> since.elapsedTimeMs() > STALLED_AFTER_MILLIS)) {
             resign("nothing has committed for " + STALLED_AFTER_MILLIS + " ms");
         }
     }
@@ -117,6 +120,7 @@ final class Proposer {
                         .submitClientRequestAsync(request)
                         .whenComplete((reply, failure) -> {
                             if (failure == null && reply.isSuccess()) {
+                                lastCommit = Timestamp.currentTime();
                                 done.complete(null);
                             } else {
                                 resign(String.valueOf(failure != null ? failure : reply.getException()));

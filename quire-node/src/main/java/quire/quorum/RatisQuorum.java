@@ -1,6 +1,7 @@
 package quire.quorum;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -56,6 +57,8 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
      */
     public static RatisQuorum start(QuorumConfig config, Listener listener, Consumer<String> onFatal)
             throws IOException {
+        // Ratis always registers with JMX, whose start-up can overlap the rest of ours.
+        Thread.ofPlatform().daemon().name("quorum-warm-up").start(ManagementFactory::getPlatformMBeanServer);
         RatisQuorum quorum = new RatisQuorum(config, listener, onFatal);
         quorum.port.serve(quorum.new Requests());
         quorum.supervisor.start();

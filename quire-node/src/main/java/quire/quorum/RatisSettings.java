@@ -67,6 +67,8 @@ final class RatisSettings {
         // By default, a process that was paused for a minute shuts its voter down.
         RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.ONE_DAY.multiply(365));
 
+        // A refused command ends the term, so only their bytes (64 MB) limit how many may be waiting.
+        RaftServerConfigKeys.Write.setElementLimit(p, Integer.MAX_VALUE);
         Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(MAX_ENTRY_BYTES));
         Log.Appender.setSnapshotChunkSizeMax(p, SizeInBytes.ONE_MB);
         Log.setWriteBufferSize(p, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 8));

@@ -2,8 +2,8 @@ package quire.quorum;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -39,15 +39,13 @@ record Snapshots(Path directory) {
     }
 
     private List<LogEnd> list() throws IOException {
-        List<LogEnd> found = new ArrayList<>();
-        if (Files.isDirectory(directory)) {
-            try (Stream<Path> files = Files.list(directory)) {
-                files.map(file -> NAME.matcher(String.valueOf(file.getFileName())))
-                        .filter(Matcher::matches)
-                        .forEach(name ->
-                                found.add(new LogEnd(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)))));
-            }
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.map(file -> NAME.matcher(String.valueOf(file.getFileName())))
+                    .filter(Matcher::matches)
+                    .map(name -> new LogEnd(Long.parseLong(name.group(1)), Long.parseLong(name.group(2))))
+                    .toList();
+        } catch (NoSuchFileException _) {
+            return List.of(); // Not made yet, or Ratis is swapping it for one that it has received.
         }
-        return found;
     }
 }

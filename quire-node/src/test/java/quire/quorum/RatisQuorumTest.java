@@ -73,6 +73,30 @@ class RatisQuorumTest {
     }
 
     @Test
+    void aBurstOfSmallCommandsThatMustWaitForTheFollowersDoesNotEndTheTerm() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            Switchboard network = voters.throughSwitchboard();
+            int leader = voters.found();
+            long end = voters.status(leader).commitIndex() + 5000;
+            network.route(frame -> switch (frame.kind()) {
+                case APPEND -> Fate.STALL;
+                case VOTE -> Fate.LOSE;
+                default -> Fate.DELIVER;
+            });
+
+            List<CompletableFuture<Void>> appends = IntStream.range(0, 5000)
+                    .mapToObj(i -> voters.quorum(leader).append(Ledger.command("c" + i, 0)))
+                    .toList();
+            voters.await(
+                    "all to be logged",
+                    () -> voters.status(leader).logEndByVoter().getOrDefault(leader, 0L) > end);
+            network.heal();
+
+            assertThat(appends).allMatch(Voters::succeeds);
+        }
+    }
+
+    @Test
     void leadershipIsHandedOverAndThenSurvivesTheHeirsDeath() throws IOException {
         try (Voters voters = new Voters(root, 3)) {
             int first = voters.found();
