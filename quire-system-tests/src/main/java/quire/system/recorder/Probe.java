@@ -193,7 +193,7 @@ final class Probe {
                                                 .setTimestamp(timestamp))
                                         .toList())));
         long askedAt = session.now();
-        connection.ask(request, 7, new ListOffsetsResponseData()).ifPresent(response -> {
+        connection.ask(request, 6, new ListOffsetsResponseData()).ifPresent(response -> {
             for (var topic : response.topics()) {
                 for (var answer : topic.partitions()) {
                     if (succeeded(answer.errorCode(), askedAt, topic.name())) {
