@@ -30,6 +30,7 @@ final class Leadership {
     private record Confirmation(long number, long commitIndex, CompletableFuture<Void> done) {}
 
     private static final long CUT_OFF_AFTER_MILLIS = 1200;
+    private static final long OWN_DISK_LAG_MILLIS = 700;
     private static final long HANDOVER_FRESH_MILLIS = 500;
 
     private final RaftServer.Division division;
@@ -45,6 +46,9 @@ final class Leadership {
     private final Map<Integer, Long> confirmedByVoter = new HashMap<>();
     private volatile Stamps.Round round;
     private volatile long confirmedByMajority;
+
+    private long lastFlushed;
+    private Timestamp keptUp = began;
 
     Leadership(RaftServer.Division division, LeaderState state, Stamps stamps) {
         this.division = division;
@@ -137,6 +141,27 @@ final class Leadership {
                 .filter(feed -> silentMillis(feed) < CUT_OFF_AFTER_MILLIS)
                 .count();
         return heard < followersNeeded() && began.elapsedTimeMs() > CUT_OFF_AFTER_MILLIS;
+    }
+
+    /**
+     * Whether, for some time now, a majority have had an entry on their disks that the leader hasn't. Ratis commits
+     * nothing before the leader's own flush, so one slow disk would slow every failover, its own node's included.
+     * Called regularly, from one thread.
+     */
+    boolean isHeldUpByOwnDisk() {
+        long flushed = division.getRaftLog().getFlushIndex();
+        long ahead = feeds.stream()
+                .filter(feed -> feed.getFollower().getMatchIndex() > flushed)
+                .count();
+        if (ahead <= followersNeeded() || flushed != lastFlushed) {
+            lastFlushed = flushed;
+            keptUp = Timestamp.currentTime();
+        }
+        if (keptUp.elapsedTimeMs() <= OWN_DISK_LAG_MILLIS) {
+            return false;
+        }
+        keptUp = Timestamp.currentTime();
+        return true;
     }
 
     /** The follower that is furthest along, among those that are answering and eligible. */

@@ -187,6 +187,10 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
             Proposer proposer = listener.proposer();
             if (proposer != null) {
                 proposer.check();
+                if (proposer.leadership().isHeldUpByOwnDisk()) {
+                    LOG.warn("Controller {} is handing over: its disk is slower than the others'", config.nodeId());
+                    proposer.handOver(incarnation::mayVote);
+                }
             }
             String wait = incarnation.status().waitingFor();
             if (!wait.isEmpty() && !wait.equals(loggedWait) && began.elapsedTimeMs() > QUIET_WAIT_MILLIS) {
