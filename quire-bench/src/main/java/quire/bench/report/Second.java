@@ -44,6 +44,6 @@ public record Second(
                         quietEndToEndP99Ms,
                         hotEndToEndP99Ms,
                         maxAckMs);
-        return counts + times + (errors > 0 ? "  " + errors + " errors" : "");
+        return counts + times + (errors > 0 ? "  " + errors + " retried" : "");
     }
 }

@@ -1,0 +1,100 @@
+package quire.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.bench.Bench;
+import quire.bench.BenchOptions;
+import quire.bench.Progress;
+import quire.bench.report.Report;
+import quire.bench.report.Second;
+
+/** The load generator against real nodes. It asks for right answers only, never for speed. */
+class BenchTest {
+    @RegisterExtension
+    static final TestCluster cluster = TestCluster.ofNodes(3);
+
+    @Test
+    void everyMessageIsVerifiedThroughANodesDeathAndAgainOnTheSameTopics() {
+        Report first = run(cluster.node(2)::kill, "--topic=failover", "--touch-all");
+        cluster.startStopped();
+        cluster.awaitReady();
+        Report second = run(() -> {}, "--topic=failover");
+
+        assertThat(first.clean()).as(first.summary()).isTrue();
+        assertThat(first.result().errors()).containsKey("fetch: connection lost");
+        assertThat(first.setup().topicsCreated()).isEqualTo(40);
+        assertThat(second.clean()).as(second.summary()).isTrue();
+        assertThat(second.setup().topicsCreated()).isZero();
+        assertThat(second.verdict().acknowledged()).isGreaterThan(1_000);
+    }
+
+    @Test
+    void aMessageThatItDidNotWriteFailsTheRun() {
+        try (var intruder =
+                new KafkaProducer<>(cluster.clientSettings(), new ByteArraySerializer(), new ByteArraySerializer())) {
+            Runnable intrude = () -> {
+                intruder.send(new ProducerRecord<>("hot0.intruded", 0, null, new byte[1024]));
+                intruder.flush();
+            };
+
+            Report report = run(intrude, "--topic=intruded");
+
+            assertThat(report.verdict().corrupt()).isEqualTo(1);
+            assertThat(report.verdict().lost()).isZero();
+            assertThat(report.clean()).isFalse();
+        }
+    }
+
+    @Test
+    void sideLoadsRunBesideTheWorkload() {
+        Report report = run(
+                () -> {},
+                "--topic=sides",
+                "--touch-all",
+                "--groups=20",
+                "--commit-interval=1s",
+                "--producer-churn=20",
+                "--monitor=1s",
+                "--backlog-readers=10",
+                "--neighbour=replay",
+                "--neighbour-backlog=1",
+                "--neighbour-partitions=2",
+                "--neighbour-clients=1");
+
+        assertThat(report.clean()).as(report.summary()).isTrue();
+        assertThat(report.sideLoads())
+                .hasSize(5)
+                .allSatisfy((name, side) ->
+                        assertThat(side.waitMs().count()).as(name).isPositive());
+    }
+
+    /** Runs a small workload, and {@code event} after its first second. */
+    private static Report run(Runnable event, String... more) {
+        var common = Stream.of(
+                "--bootstrap=" + cluster.bootstrap(),
+                "--partitions=200",
+                "--hot-partitions=20",
+                "--hot-retention=1h",
+                "--rate=500",
+                "--warmup=0",
+                "--duration=4");
+        return Bench.run(
+                BenchOptions.parse(Stream.concat(common, Stream.of(more)).toArray(String[]::new)), new Progress() {
+                    @Override
+                    public void note(String message) {}
+
+                    @Override
+                    public void second(Second second) {
+                        if (second.second() == 1) {
+                            event.run();
+                        }
+                    }
+                });
+    }
+}
