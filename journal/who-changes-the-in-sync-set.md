@@ -24,3 +24,7 @@ copy, and preferring that would lose data. So once all members have answered and
 
 **Slow, or just busy?** A follower is lagging only when it is 1.2 s behind what *all the others* have flushed, and time is
 counted in ticks that a paused process doesn't get. A fixed deadline would evict everyone when a shared disk stalls.
+
+At first the count of lagging ticks went back to zero whenever the replica caught up. The fault test then gave one node a
+disk whose every flush took 300 ms. It was never dropped, and a pipelining producer fell 6.5 s behind in 12 s. Now a good
+tick only cancels a bad one, so a replica that holds up most ticks is dropped within a few seconds.

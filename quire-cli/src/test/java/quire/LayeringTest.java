@@ -1,10 +1,13 @@
 package quire;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LayeringTest {
@@ -30,6 +33,51 @@ class LayeringTest {
                 .callMethod(System.class, "nanoTime")
                 .orShould()
                 .callMethod(System.class, "currentTimeMillis")
+                .check(QUIRE);
+    }
+
+    @Test
+    void theCoresPackagesDependOnlyDownwards() {
+        mayUseOnly("model");
+        mayUseOnly("partition", "model");
+        mayUseOnly("replication", "model");
+        mayUseOnly("controller", "model");
+        mayUseOnly("storage", "model", "partition");
+        mayUseOnly("broker", "model", "partition", "replication", "controller", "storage");
+    }
+
+    @Test
+    void theLoadGeneratorKnowsNothingOfTheBroker() {
+        mayUseOnly("bench");
+    }
+
+    @Test
+    void librariesWhoseInternalsWeUseStayBehindTheirAdapters() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("quire.quorum..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.ratis..")
+                .check(QUIRE);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("quire.groups..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("org.apache.kafka.coordinator..")
+                .check(QUIRE);
+    }
+
+    private static void mayUseOnly(String layer, String... lower) {
+        String[] allowed = Stream.concat(Stream.of(layer), Stream.of(lower))
+                .map(name -> "quire." + name + "..")
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage(allowed[0])
+                .should()
+                .dependOnClassesThat(resideInAPackage("quire..").and(resideOutsideOfPackages(allowed)))
                 .check(QUIRE);
     }
 }

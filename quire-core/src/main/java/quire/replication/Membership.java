@@ -70,7 +70,7 @@ final class Membership {
                     othersRound = Math.min(othersRound, other.round);
                 }
             }
-            progress.tick(othersEnd, othersRound);
+            progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
         }
         review(topology);
         committedEndAtLastTick = log.committedEnd();

@@ -20,7 +20,7 @@ final class Progress {
         this.member = member;
     }
 
-    /** Ticks for which it alone has held up a commit or a confirmation. */
+    /** Ticks for which it alone has held up a commit or a confirmation, less those for which it has not. */
     int laggingTicks() {
         return laggingTicks;
     }
@@ -29,13 +29,14 @@ final class Progress {
      * Compares it with what all the others have reached. Measuring against them, not against a deadline, keeps a busy
      * cluster from looking like a broken replica.
      */
-    void tick(long othersEnd, long othersRound) {
+    void tick(long othersEnd, long othersRound, int maxTicks) {
         if (flushedEnd >= owedEnd && round >= owedRound) {
             owedEnd = othersEnd;
             owedRound = othersRound;
-            laggingTicks = 0;
+            // Not back to zero, or one that is always slow, but never stops, would hold up the journal for ever.
+            laggingTicks = Math.max(0, laggingTicks - 1);
         } else {
-            laggingTicks++;
+            laggingTicks = Math.min(laggingTicks + 1, maxTicks);
         }
     }
 

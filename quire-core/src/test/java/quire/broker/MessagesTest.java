@@ -1,0 +1,46 @@
+package quire.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import quire.controller.ControlMessage.AdminRequest;
+import quire.model.AdminCommand;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Entry;
+import quire.model.MalformedException;
+import quire.model.Message;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+import quire.replication.ReplicationMessage;
+
+class MessagesTest {
+    @Test
+    void damagedMessagesAreOnlyEverMalformed() {
+        var entry = new Entry(5, 2, 9, new Payload.Trims(List.of(new Payload.Trim(1, 2, 3, 4))));
+        List<Message> samples = List.of(
+                new ReplicationMessage.Append(1, 2, 5, 2, 4, 1, 9, List.of(entry)),
+                new CopyMessage.WantBatches(1, 0, 3, 4, List.of(new OffsetRange(1, 2, 3))),
+                new AdminRequest(1, List.of(new AdminCommand.CreateTopic("a.b", 5, Map.of("k", "v"), 6))));
+        var random = new Random(1);
+        int refused = 0;
+        for (Message sample : samples) {
+            var out = new ByteWriter();
+            sample.write(out);
+            assertThat(Messages.read(new ByteReader(out.toArray()))).isEqualTo(sample);
+            for (int i = 0; i < 10_000; i++) {
+                byte[] bytes = out.toArray();
+                bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+                try {
+                    Messages.read(new ByteReader(bytes));
+                } catch (MalformedException expected) {
+                    refused++;
+                }
+            }
+        }
+        assertThat(refused).isPositive();
+    }
+}

@@ -1,0 +1,137 @@
+package quire.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import quire.model.Batches;
+import quire.model.Entry;
+import quire.model.Payload;
+import quire.partition.Sequencer.Fresh;
+import quire.partition.Sequencer.Refusal;
+import quire.partition.Sequencer.Repeat;
+
+class SequencerTest {
+    private static final long ORDERS = 7;
+
+    private JournalState state = new JournalState();
+    private final Sequencer.TurnedAway turnedAway = new Sequencer.TurnedAway();
+    private Sequencer leader = new Sequencer(state, turnedAway);
+    private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
+
+    @Test
+    void aRetryGetsItsOriginalOffsetWhetherOrNotThatHasCommitted() {
+        assertThat(send(1, 0, 0, 3)).isEqualTo(new Fresh(0));
+        assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
+        assertThat(send(1, 0, 3, 2)).isEqualTo(new Repeat(3));
+        commit();
+        assertThat(send(1, 0, 0, 3)).isEqualTo(new Repeat(0));
+    }
+
+    @Test
+    void aNewLeaderKnowsTheCommittedBatchesAndNotTheOthers() {
+        send(1, 0, 0, 3);
+        commit();
+        send(1, 0, 3, 2);
+
+        failOver();
+
+        assertThat(send(1, 0, 0, 3)).isEqualTo(new Repeat(0));
+        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
+    }
+
+    @Test
+    void aNewProducersSecondBatchCannotOvertakeItsFirst() {
+        assertThat(send(1, 0, 3, 2)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 0, 3)).isEqualTo(new Fresh(0));
+    }
+
+    @Test
+    void aNewEpochStartsAtZeroAndFencesTheOldOne() {
+        send(1, 0, 0, 3);
+        assertThat(send(1, 1, 3, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 1, 0, 3)).isEqualTo(new Fresh(3));
+        assertThat(send(1, 0, 3, 1)).isEqualTo(Refusal.STALE_EPOCH);
+    }
+
+    @Test
+    void aForgottenProducerGoesOnFromWhereItWasAndItsSequenceWraps() {
+        send(1, 0, 0, 3);
+        expireAllProducers();
+
+        assertThat(send(1, 0, Integer.MAX_VALUE - 1, 3)).isEqualTo(new Fresh(3));
+        assertThat(send(1, 0, 1, 1)).isEqualTo(new Fresh(6));
+    }
+
+    @Test
+    void aForgottenProducerCannotOvertakeItsOwnRefusedBatch() {
+        send(1, 0, 0, 3);
+        expireAllProducers();
+
+        turnedAway.note(ORDERS, batch(1, 0, 3, 2));
+
+        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
+    }
+
+    @Test
+    void aCheckpointAndItsChangesRememberProducersAndTheirExpiry() {
+        send(1, 0, 0, 1);
+        commit();
+        JournalState restored = JournalState.decode(state.takeChanges());
+        expireAllProducers();
+        send(2, 0, 0, 1);
+        commit();
+
+        restored.applyChanges(state.takeChanges());
+
+        assertThat(restored.encode()).isEqualTo(state.encode());
+        assertThat(restored.producers().size()).isEqualTo(1);
+    }
+
+    private Sequencer.Verdict send(long producer, int epoch, int sequence, int count) {
+        byte[] bytes = batch(producer, epoch, sequence, count);
+        Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, false);
+        if (verdict instanceof Fresh(long offset)) {
+            Batches.stamp(bytes, offset, 1);
+            var batch = new Payload.Batch(ORDERS, bytes);
+            uncommitted.add(new Entry(state.position() + uncommitted.size(), 1, 0, batch));
+            leader.appended(uncommitted.getLast(), batch);
+        }
+        return verdict;
+    }
+
+    private void commit() {
+        for (Entry entry = uncommitted.poll(); entry != null; entry = uncommitted.poll()) {
+            state.apply(entry);
+            leader.committed(entry, (Payload.Batch) entry.payload());
+        }
+    }
+
+    private void expireAllProducers() {
+        commit();
+        state.apply(new Entry(
+                state.position(),
+                1,
+                0,
+                new Payload.ExpireProducers(state.producers().expiryPosition(0, Long.MAX_VALUE))));
+        assertThat(state.producers().size()).isZero();
+    }
+
+    private void failOver() {
+        uncommitted.clear();
+        state = JournalState.decode(state.encode());
+        leader = new Sequencer(state, new Sequencer.TurnedAway());
+    }
+
+    private static byte[] batch(long producer, int epoch, int sequence, int count) {
+        return ByteBuffer.allocate(Batches.HEADER_BYTES)
+                .putInt(23, count - 1)
+                .putLong(43, producer)
+                .putShort(51, (short) epoch)
+                .putInt(53, sequence)
+                .array();
+    }
+}

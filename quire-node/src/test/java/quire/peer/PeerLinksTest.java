@@ -1,0 +1,161 @@
+package quire.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.channel.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.controller.ControlMessage;
+import quire.model.Address;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Member;
+import quire.model.Message;
+
+class PeerLinksTest {
+    private static final Message PULL = new ControlMessage.Pull(7);
+
+    private final List<Peer> peers = new ArrayList<>();
+    private final Map<Integer, Address> addresses = Map.of(1, freeAddress(), 2, freeAddress());
+
+    @AfterEach
+    void stopAll() {
+        peers.forEach(Peer::stop);
+    }
+
+    @Test
+    void aNodeThatStopsIsReportedWithoutAnythingBeingSent() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Peer two = new Peer(2, 20, 5);
+        one.sendUntil(2, two, "1/10 " + PULL);
+        two.sendUntil(1, one, "2/20 " + PULL);
+
+        two.stop();
+
+        one.await("refused 2");
+    }
+
+    @Test
+    void messagesReachARestartedNodeAndNameItsNewIncarnation() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Peer two = new Peer(2, 20, 5);
+        one.sendUntil(2, two, "1/10 " + PULL);
+        two.stop();
+
+        Peer restarted = new Peer(2, 21, 5);
+
+        restarted.sendUntil(1, one, "2/21 " + PULL);
+        one.sendUntil(2, restarted, "1/10 " + PULL);
+    }
+
+    @Test
+    void nodesOfDifferentClustersExchangeNothing() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Peer stranger = new Peer(2, 20, 6);
+
+        one.sendUntil(2, one, "foreign 2");
+
+        assertThat(stranger.seen).isEmpty();
+    }
+
+    @Test
+    void aPeerFromALaterProtocolIsRefused() {
+        var out = new ByteWriter();
+        new Greeting(5, new Member(1, 2, 3), new Address("host", 1), 2, Message.Lane.DATA).write(out);
+        ByteBuffer later =
+                ByteBuffer.wrap(out.toArray()).putInt(4, Greeting.VERSION + 2).putInt(8, Greeting.VERSION + 1);
+
+        assertThatThrownBy(() -> Greeting.read(new ByteReader(later))).hasMessageContaining("versions 2 to 3");
+    }
+
+    @Test
+    void garbageClosesItsOwnConnectionOnly() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        try (var socket = new Socket("127.0.0.1", address(1).peerPort())) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+        new Peer(2, 20, 5).sendUntil(1, one, "2/20 " + PULL);
+    }
+
+    private Address address(int node) {
+        return Objects.requireNonNull(addresses.get(node));
+    }
+
+    private static Address freeAddress() {
+        try (var socket = new ServerSocket(0)) {
+            return new Address("127.0.0.1", socket.getLocalPort() - 1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private final class Peer implements PeerLinks.Receiver {
+        final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
+        private final EventLoop loop = Sockets.newLoop("peer");
+        private final long clusterId;
+        private final PeerLinks links;
+
+        Peer(int id, long incarnation, long clusterId) throws IOException {
+            this.clusterId = clusterId;
+            this.links = new PeerLinks(loop, new Member(id, incarnation, 0), address(id), "127.0.0.1", addresses, this);
+            peers.add(this);
+            links.listen();
+        }
+
+        /** Links may drop messages, so senders repeat them. */
+        void sendUntil(int to, Peer observer, String event) throws InterruptedException {
+            for (int attempt = 0; attempt < 300; attempt++) {
+                links.send(to, PULL);
+                if (event.equals(observer.seen.poll(100, TimeUnit.MILLISECONDS))) {
+                    return;
+                }
+            }
+            throw new AssertionError("never saw " + event);
+        }
+
+        void await(String event) throws InterruptedException {
+            for (String next = ""; !event.equals(next); next = seen.poll(30, TimeUnit.SECONDS)) {
+                assertThat(next).as("waiting for " + event).isNotNull();
+            }
+        }
+
+        void stop() {
+            loop.parent().shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+        }
+
+        @Override
+        public void receive(Member from, Message message) {
+            seen.add(from.node() + "/" + from.incarnation() + " " + message);
+        }
+
+        @Override
+        public void refused(int node) {
+            seen.add("refused " + node);
+        }
+
+        @Override
+        public void foreign(int node) {
+            seen.add("foreign " + node);
+        }
+
+        @Override
+        public long clusterId() {
+            return clusterId;
+        }
+    }
+}
