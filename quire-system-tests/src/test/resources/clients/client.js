@@ -1,0 +1,52 @@
+// client.js produce|consume|transact TOPIC bootstrap.servers=NODES [impatient]
+// See StockClient.java for what it reads and prints.
+const readline = require('node:readline')
+const { CompressionTypes, Kafka, Partitioners, logLevel } = require('kafkajs')
+const wrappers = require('./impatient')
+
+const [verb, topic, bootstrap, impatient] = process.argv.slice(2)
+const config = {
+  brokers: bootstrap.split('=')[1].split(','),
+  logLevel: logLevel.WARN,
+  logCreator: () => ({ log }) => console.error(JSON.stringify(log)),
+}
+const producerConfig = { createPartitioner: Partitioners.DefaultPartitioner }
+
+async function produce() {
+  const producer = impatient ? wrappers.producer(config, producerConfig) : new Kafka(config).producer(producerConfig)
+  await producer.connect?.()
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [key, value] = line.split('\t')
+    const messages = [{ key, value, headers: { origin: 'test' } }]
+    await producer.send({ topic, messages, compression: CompressionTypes.GZIP })
+  }
+  await producer.disconnect()
+  process.exit(0)
+}
+
+async function run(consumer) {
+  await consumer.connect()
+  await consumer.subscribe({ topics: [topic], fromBeginning: true })
+  await consumer.run({
+    eachMessage: async ({ message }) =>
+      console.log(`origin:${message.headers.origin}\t${message.key}\t${message.value}`),
+  })
+}
+
+async function consume() {
+  const group = { groupId: topic }
+  const consumer = impatient ? wrappers.consumer(config, group, run) : new Kafka(config).consumer(group)
+  process.on('SIGTERM', () => consumer.disconnect().then(() => process.exit(0)))
+  if (!impatient) await run(consumer)
+}
+
+async function transact() {
+  const producer = new Kafka(config).producer({ ...producerConfig, transactionalId: topic })
+  await producer.connect()
+  await producer.transaction()
+}
+
+;({ produce, consume, transact })[verb]().catch(error => {
+  console.error(error)
+  process.exit(1)
+})
