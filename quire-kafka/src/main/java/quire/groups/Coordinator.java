@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
+import quire.broker.Standing;
 import quire.kafka.InternalTopics;
 import quire.model.Topic;
 
@@ -105,8 +106,12 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
                         confirmed.contains(false) ? refuse(otherwise) : CompletableFuture.completedFuture(true));
     }
 
+    /** Without a controller, the journal's row may go on naming this node long after it has been deposed. */
     private boolean isAssignedHere(Topic topic, int shard) {
-        return broker.cluster().topology().journal(topic.journalOf(shard)).leader() == broker.nodeId();
+        int journal = topic.journalOf(shard);
+        return broker.standing() == Standing.SERVING
+                ? broker.cluster().topology().journal(journal).leader() == broker.nodeId()
+                : broker.led(journal) != null;
     }
 
     private @Nullable Topic shardTopic() {
