@@ -1,0 +1,29 @@
+# Embedding Kafka's group coordinator
+
+The library assumes Kafka's broker around it. These are the places where that mattered. Except where a figure is given,
+they were found by reading the library, and not by a failure.
+
+**It can serve a half-loaded shard.** When a load ends, the library marks as active whichever load of that shard is
+current. After elect, resign, elect, the first load's end would open the second while it was still reading, and an
+OffsetFetch would come back low. So we read the journal before telling the library of the election, and its loader
+replays from memory before it returns. For the same reason each election's log waits in a queue: the library names
+shards only by number, and a write from the old state must not reach the new log.
+
+**It trusts that it still leads.** Reads come from memory. Every answer that isn't backed by its own committed write now
+waits for `LedJournal.confirm`, errors included, since a stale "unknown member" makes a consumer drop its partitions.
+Successful heartbeats that change nothing are let through: they are most of the traffic, and are harmless when stale.
+
+**Its appends are synchronous, and ours aren't.** By the time a write fails, the library has built on it. Each append
+names its offset, so later ones fail too, and the shard is read again once they all have their outcomes.
+
+**Waiting reorders commits.** The first plan held a commit for a topic that this node hadn't heard of until the catalog
+was synced. A later commit on the same connection would not wait, and would be undone by the earlier one. Such a
+partition is now refused with an error that clients retry. Requests during a load are refused for the same reason.
+
+**Cost.** The library starts only once the groups' topic exists, but then on every node: its start took 510 to 630 ms
+with 30,000 topics (two runs, in-memory broker), which is too much to add to a failover. Its view of those topics took
+6 to 11 MB. Its buffer for each shard is cut from 512 KiB to 32 KiB by telling it of a small batch limit, which it
+treats as a target.
+
+**Refusing transactions.** No one error code serves all clients. librdkafka retries anything but an authorisation
+failure, and Java drops the message of that one. The request's version tells them apart.
