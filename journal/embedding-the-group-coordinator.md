@@ -18,7 +18,9 @@ names its offset, so later ones fail too, and the shard is read again once they 
 
 **Waiting reorders commits.** The first plan held a commit for a topic that this node hadn't heard of until the catalog
 was synced. A later commit on the same connection would not wait, and would be undone by the earlier one. Such a
-partition is now refused with an error that clients retry. Requests during a load are refused for the same reason.
+partition is now refused with an error that clients retry. Commits during a load are refused for the same reason.
+At first so was everything else, until the client tests showed kafkajs restarting its consumer when a JoinGroup met a
+load. Joins, syncs and offset fetches now wait up to 2 s for it.
 
 **Cost.** The library starts only once the groups' topic exists, but then on every node: its start took 510 to 630 ms
 with 30,000 topics (two runs, in-memory broker), which is too much to add to a failover. Its view of those topics took

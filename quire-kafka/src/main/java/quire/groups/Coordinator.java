@@ -1,10 +1,12 @@
 package quire.groups;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +21,12 @@ import quire.model.Topic;
  * The way in to the library for requests. The library believes that it coordinates a shard until it is told otherwise,
  * so an answer that a deposed node could get wrong is held back until the journal's followers confirm this node.
  *
- * <p>Requests never wait here on their way in, because that could reorder a connection's commits.
+ * <p>Commits never wait here on their way in, because that could reorder those of one connection.
  */
 final class Coordinator implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+    private static final Duration LOAD_PATIENCE = Duration.ofSeconds(2);
+    private static final Duration LOAD_POLL = Duration.ofMillis(25);
 
     private final Broker broker;
     private final Worker worker = new Worker("quire-groups");
@@ -58,6 +62,25 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */
     <T> CompletableFuture<T> ask(String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
         return ask(groupId, question, _ -> false);
+    }
+
+    /**
+     * The same, but waits a little for a shard that is loading, and so may be overtaken by later requests. Clients that
+     * are told to come back do so slowly, and kafkajs restarts its consumer.
+     */
+    <T> CompletableFuture<T> askOnceLoaded(String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+        return askUntil(System.nanoTime() + LOAD_PATIENCE.toNanos(), groupId, question);
+    }
+
+    private <T> CompletableFuture<T> askUntil(
+            long deadlineNanos, String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+        CompletableFuture<T> answer = ask(groupId, question);
+        boolean loading = answer.isCompletedExceptionally()
+                && answer.exceptionNow() instanceof CoordinatorLoadInProgressException;
+        return loading && System.nanoTime() - deadlineNanos < 0
+                ? answer.exceptionallyComposeAsync(
+                        _ -> askUntil(deadlineNanos, groupId, question), retry -> worker.runAfter(LOAD_POLL, retry))
+                : answer;
     }
 
     /** @param safeWhenStale picks the answers that need no confirming, such as those that a committed write backs */

@@ -77,7 +77,7 @@ final class LibraryStorage implements PartitionWriter, CoordinatorLoader<Coordin
 
     @Override
     public void registerListener(TopicPartition shard, Listener listener) {
-        logOf(shard).onCommit(position -> {
+        logOf(shard).activate(position -> {
             try {
                 listener.onHighWatermarkUpdated(shard, position);
             } catch (NotCoordinatorException _) {

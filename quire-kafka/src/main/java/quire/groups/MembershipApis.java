@@ -52,7 +52,7 @@ final class MembershipApis {
     private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         return coordinator
-                .ask(
+                .askOnceLoaded(
                         request.groupId(),
                         library -> library.joinGroup(caller(context), normal, BufferSupplier.NO_CACHING))
                 .exceptionally(failure -> new JoinGroupResponseData()
@@ -66,7 +66,7 @@ final class MembershipApis {
             return CompletableFuture.failedFuture(Errors.INCONSISTENT_GROUP_PROTOCOL.exception());
         }
         return coordinator
-                .ask(
+                .askOnceLoaded(
                         request.groupId(),
                         library -> library.syncGroup(caller(context), request, BufferSupplier.NO_CACHING))
                 .exceptionally(failure -> new SyncGroupResponseData()

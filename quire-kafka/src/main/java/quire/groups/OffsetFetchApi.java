@@ -65,12 +65,12 @@ final class OffsetFetchApi {
     private CompletableFuture<OffsetFetchResponseGroup> fetch(
             RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
         if (group.topics() == null) {
-            return coordinator.ask(group.groupId(), library -> fetchAll(library, context, group, stable));
+            return coordinator.askOnceLoaded(group.groupId(), library -> fetchAll(library, context, group, stable));
         }
         boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked) != null);
         return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
-                        ? coordinator.ask(group.groupId(), library -> fetchListed(library, context, group, stable))
+                        ? coordinator.askOnceLoaded(group.groupId(), library -> fetchListed(library, context, group, stable))
                         : CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()));
     }
 

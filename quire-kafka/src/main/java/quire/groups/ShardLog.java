@@ -42,6 +42,7 @@ final class ShardLog {
     private long logBytes;
     private long committedPosition = LOADED_POSITION;
     private volatile LongConsumer onCommit = _ -> {};
+    private volatile boolean active;
     private volatile boolean ended;
     private int outstanding;
 
@@ -66,8 +67,14 @@ final class ShardLog {
         return live;
     }
 
-    void onCommit(LongConsumer listener) {
+    /** Called as the library finishes loading. The listener is given each position that commits. */
+    void activate(LongConsumer listener) {
         onCommit = listener;
+        active = true;
+    }
+
+    boolean isActive() {
+        return active;
     }
 
     /** Returns the position after these records, which the listener is given once they commit. */

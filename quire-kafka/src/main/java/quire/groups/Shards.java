@@ -62,7 +62,8 @@ final class Shards implements Broker.Listener, AutoCloseable {
     /** The log behind whatever the library is asked about the shard from now until that log ends. Any thread. */
     @Nullable
     ShardLog serving(int shard) {
-        return shards.get(shard).serving;
+        ShardLog log = shards.get(shard).serving;
+        return log != null && log.isActive() ? log : null;
     }
 
     @Override

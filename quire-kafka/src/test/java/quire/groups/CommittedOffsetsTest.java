@@ -77,9 +77,8 @@ class CommittedOffsetsTest {
         groups.loseLeadership();
         broker.damaged = true;
         groups.regainLeadership();
-        for (int attempt = 0; attempt < 1000; attempt++) {
-            assertThat(groups.tryFetch(TOPIC).join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-        }
+        assertThat(groups.tryFetch(TOPIC).join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(groups.tryCommit(TOPIC, 1, 6).join()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
 
         broker.damaged = false;
         assertThat(groups.committedOffset()).isEqualTo(5);

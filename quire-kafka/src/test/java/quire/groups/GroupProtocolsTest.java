@@ -153,6 +153,18 @@ class GroupProtocolsTest {
     }
 
     @Test
+    void aJoinWaitsForItsShardToLoad() {
+        groups.commit(1);
+        groups.loseLeadership();
+        groups.broker.damaged = true;
+        groups.regainLeadership();
+        CompletableFuture<JoinGroupResponseData> joined = groups.send(joinRequest(""), 3);
+        groups.broker.damaged = false;
+
+        assertThat(joined.join().errorCode()).isZero();
+    }
+
+    @Test
     void aDeposedCoordinatorDoesNotTellAMemberThatItIsUnknown() {
         groups.broker.confirmed = CompletableFuture.completedFuture(false);
         var joinedElsewhere = new JoinGroupResponseData().setMemberId("m").setGenerationId(3);
@@ -187,17 +199,19 @@ class GroupProtocolsTest {
     }
 
     private JoinGroupResponseData join(String memberId, int version) {
+        return groups.ask(joinRequest(memberId), nearest(version, ApiKeys.JOIN_GROUP));
+    }
+
+    private static JoinGroupRequestData joinRequest(String memberId) {
         var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
         protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("plain"));
-        return groups.ask(
-                new JoinGroupRequestData()
+        return new JoinGroupRequestData()
                         .setGroupId(GROUP)
                         .setMemberId(memberId)
                         .setSessionTimeoutMs(60_000)
                         .setRebalanceTimeoutMs(60_000)
                         .setProtocolType("workers")
-                        .setProtocols(protocols),
-                nearest(version, ApiKeys.JOIN_GROUP));
+                        .setProtocols(protocols);
     }
 
     private Errors heartbeat(JoinGroupResponseData member, int version) {
