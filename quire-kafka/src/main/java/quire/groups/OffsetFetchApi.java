@@ -70,7 +70,8 @@ final class OffsetFetchApi {
         boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked) != null);
         return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
-                        ? coordinator.askOnceLoaded(group.groupId(), library -> fetchListed(library, context, group, stable))
+                        ? coordinator.askOnceLoaded(
+                                group.groupId(), library -> fetchListed(library, context, group, stable))
                         : CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()));
     }
 

@@ -206,12 +206,12 @@ class GroupProtocolsTest {
         var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
         protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("plain"));
         return new JoinGroupRequestData()
-                        .setGroupId(GROUP)
-                        .setMemberId(memberId)
-                        .setSessionTimeoutMs(60_000)
-                        .setRebalanceTimeoutMs(60_000)
-                        .setProtocolType("workers")
-                        .setProtocols(protocols);
+                .setGroupId(GROUP)
+                .setMemberId(memberId)
+                .setSessionTimeoutMs(60_000)
+                .setRebalanceTimeoutMs(60_000)
+                .setProtocolType("workers")
+                .setProtocols(protocols);
     }
 
     private Errors heartbeat(JoinGroupResponseData member, int version) {

@@ -79,17 +79,16 @@ enum StockClient {
     /** For the clients that are libraries: a small program of ours around them. */
     List<String> program(String verb, String topic, String bootstrap, List<String> settings) {
         String scripts = Distribution.checkout() + "/quire-system-tests/src/test/resources/clients/";
-        List<String> start =
-                switch (this) {
-                    case PYTHON -> List.of("/usr/bin/python3", scripts + "client.py");
-                    case KAFKAJS ->
-                        List.of(
-                                "env",
-                                "NODE_PATH=" + Distribution.checkout().resolve(".tools/node_modules"),
-                                "node",
-                                scripts + "client.js");
-                    default -> java(JavaClient.class.getName());
-                };
+        List<String> start = switch (this) {
+            case PYTHON -> List.of("/usr/bin/python3", scripts + "client.py");
+            case KAFKAJS ->
+                List.of(
+                        "env",
+                        "NODE_PATH=" + Distribution.checkout().resolve(".tools/node_modules"),
+                        "node",
+                        scripts + "client.js");
+            default -> java(JavaClient.class.getName());
+        };
         return join(start, List.of(verb, topic, "bootstrap.servers=" + bootstrap), settings);
     }
 

@@ -108,7 +108,8 @@ class StockClientsTest {
     }
 
     private boolean isInSyncEverywhere(NodeProcess node) throws InterruptedException, ExecutionException {
-        return cluster.admin()
+        return cluster
+                .admin()
                 .describeTopics(applications.stream().map(Application::topic).toList())
                 .allTopicNames()
                 .get()

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.KafkaShareConsumer;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
@@ -118,7 +117,11 @@ class ToolsTest {
             consumer.subscribe(List.of("acme.jobs"));
 
             assertThatThrownBy(() -> {
-for (int polls = 0; polls < 300; polls++) { consumer.poll(Duration.ofMillis(100)); } }).hasStackTraceContaining("does not support the share group");
+                        for (int polls = 0; polls < 300; polls++) {
+                            consumer.poll(Duration.ofMillis(100));
+                        }
+                    })
+                    .hasStackTraceContaining("does not support the share group");
         }
     }
 
