@@ -27,7 +27,7 @@ public final class Controller implements Quorum.Listener {
     private final Quorum quorum;
     private final Network network;
     private final Executor thread;
-    private final ClusterState state = new ClusterState();
+    private ClusterState state = new ClusterState();
 
     /** The latest commits, the last of which made the present version. */
     private final ArrayDeque<byte[]> history = new ArrayDeque<>();
@@ -104,10 +104,12 @@ public final class Controller implements Quorum.Listener {
 
     @Override
     public void restore(byte[] snapshot) {
-        if (state.advanceTo(snapshot, ClusterState.Observer.NONE)) {
-            history.clear();
-            historyBytes = 0;
-        }
+        // After a repair the snapshot may be older than the state, so this isn't just a jump ahead.
+        notLeading();
+        state = new ClusterState();
+        state.advanceTo(snapshot, ClusterState.Observer.NONE);
+        history.clear();
+        historyBytes = 0;
     }
 
     @Override
