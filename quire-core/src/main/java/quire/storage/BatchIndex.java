@@ -22,6 +22,12 @@ interface BatchIndex {
     /** The files that hold it now, oldest first. They are deleted only by way of the {@link Trash}. */
     List<Run> runs();
 
-    /** Does a bounded piece of housekeeping. Returns whether there was any to do. */
-    boolean step() throws IOException;
+    /** Most entries have died, so it is worth going through all of them. */
+    void shedDeadEntries();
+
+    /** Any thread may call it. The next step drops the file, if it is still in use, and raises {@link Doubts}. */
+    void noteDamage(Run run);
+
+    /** Does a bounded piece of housekeeping that fits in the room. Returns whether there was any to do. */
+    boolean step(long roomBytes) throws IOException;
 }

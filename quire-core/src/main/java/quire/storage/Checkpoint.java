@@ -23,6 +23,8 @@ record Checkpoint(
         long sequence,
         long diskId,
         long logAddress,
+        long nextSortedAddress,
+        Doubts.Level doubts,
         List<FileImage> files,
         List<Run> runs,
         List<ReplicaImage> replicas) {
@@ -92,7 +94,11 @@ record Checkpoint(
         Set<FileImage> before = Set.copyOf(earlierFiles);
         Set<FileImage> now = Set.copyOf(files);
         ByteWriter out = new ByteWriter(4096).bytes(identity.encode());
-        out.int64(sequence).int64(diskId).int64(logAddress);
+        out.int64(sequence)
+                .int64(diskId)
+                .int64(logAddress)
+                .int64(nextSortedAddress)
+                .constant(doubts);
         out.list(earlierFiles.stream().filter(file -> !now.contains(file)).toList(), FileImage::write);
         out.list(files.stream().filter(file -> !before.contains(file)).toList(), FileImage::write);
         out.list(runs, (run, o) -> o.string(run.name()).int64(run.length()));
@@ -111,6 +117,8 @@ record Checkpoint(
         long sequence = in.int64();
         long diskId = in.int64();
         long logAddress = in.int64();
+        long nextSortedAddress = in.int64();
+        Doubts.Level doubts = in.constant(Doubts.Level.values());
         in.list(FileImage::read).forEach(file -> files.remove(file.address));
         in.list(FileImage::read).forEach(file -> files.put(file.address, file));
         return new Checkpoint(
@@ -118,6 +126,8 @@ record Checkpoint(
                 sequence,
                 diskId,
                 logAddress,
+                nextSortedAddress,
+                doubts,
                 List.copyOf(files.values()),
                 in.list(i -> new Run(i.string(), i.int64())),
                 in.list(i -> ReplicaImage.read(i, states)));

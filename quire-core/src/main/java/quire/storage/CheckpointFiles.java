@@ -2,7 +2,6 @@ package quire.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -98,34 +97,33 @@ final class CheckpointFiles {
         return names.isEmpty() || count == MAX_CHECKPOINTS || length > 4 * Math.max(wholeBytes, smallBytes);
     }
 
-    /** Returns the bytes written. The files that the checkpoint names must already be synced. */
+    /** Returns the bytes written. The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
     long write(Checkpoint checkpoint, boolean whole) throws IOException {
         byte[] body = checkpoint.encode(whole ? List.of() : lastFiles);
         ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length);
         frame.putInt(0).putInt(body.length).put(body).flip().putInt(0, checksum(frame));
-        List<String> replaced = new ArrayList<>();
-        if (whole) {
-            replaced.addAll(names);
-            String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
-            names = List.of(stem + "-a.checkpoint", stem + "-b.checkpoint");
-            wholeBytes = frame.limit();
-            length = 0;
-            count = 0;
-            for (String name : names) {
-                disk.create(name);
-            }
+        String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
+        List<String> targets = whole ? List.of(stem + "-a.checkpoint", stem + "-b.checkpoint") : names;
+        long position = whole ? 0 : length;
+        for (String name : whole ? targets : List.<String>of()) {
+            disk.create(name);
         }
         disk.syncDirectory();
-        for (String name : names) {
-            disk.write(name, length, frame);
+        for (String name : targets) {
+            disk.write(name, position, frame);
             disk.sync(name);
         }
-        length += frame.limit();
+        if (whole) {
+            for (String name : names) {
+                disk.delete(name);
+            }
+            names = targets;
+            wholeBytes = frame.limit();
+            count = 0;
+        }
+        length = position + frame.limit();
         count++;
         lastFiles = checkpoint.files();
-        for (String name : replaced) {
-            disk.delete(name);
-        }
         return 2L * frame.limit();
     }
 }

@@ -26,7 +26,8 @@ final class Checkpointer {
     /** Replaying a record costs about as much as replaying this many bytes. */
     private static final int RECORD_WEIGHT_BYTES = 512;
 
-    private record Shelf(List<DataFile> files, List<Run> runs, List<String> trash, boolean whole) {}
+    private record Shelf(
+            List<DataFile> files, List<Run> runs, List<String> trash, Doubts.Level doubts, boolean whole) {}
 
     private record Draft(Shelf shelf, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work) {}
 
@@ -43,6 +44,7 @@ final class Checkpointer {
     private long nextSequence;
     private boolean running;
     private @Nullable Draft awaitingFlush;
+    private @Nullable Draft awaitingSpace;
     private long doneWork;
     private long cleanAtMillis;
 
@@ -72,12 +74,18 @@ final class Checkpointer {
         return log.endAddress() + log.records() * RECORD_WEIGHT_BYTES;
     }
 
-    void tick(long nowMillis) {
+    void tick(long nowMillis, boolean isShortOfSpace) {
+        if (awaitingSpace != null) {
+            awaitingFlush = awaitingSpace;
+            awaitingSpace = null;
+            noteFlush();
+        }
+
         boolean changed = replayWork() > 0 || parts.trash().bytes() > 0 || hasNewCommits();
         if (running || !changed || nowMillis < cleanAtMillis) {
             cleanAtMillis = nowMillis;
         } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
-                || parts.trash().bytes() >= parts.config().segmentBytes()) {
+                || parts.trash().bytes() >= (isShortOfSpace ? 1 : parts.config().segmentBytes() / 8)) {
             start();
         }
     }
@@ -97,7 +105,12 @@ final class Checkpointer {
         if (draft != null && draft.checkpoint.logAddress() <= log.flushedAddress()) {
             awaitingFlush = null;
             inBackground(() -> {
-                write(draft);
+                try {
+                    write(draft);
+                } catch (DiskFullException e) {
+                    parts.health().onEngine(() -> awaitingSpace = draft);
+                    return;
+                }
                 parts.health().onEngine(() -> {
                     finish(draft);
                     noteFlush();
@@ -129,6 +142,7 @@ final class Checkpointer {
                 List.copyOf(parts.files().all()),
                 parts.index().runs(),
                 parts.trash().take(),
+                parts.doubts().level(),
                 files.wantsWhole());
     }
 
@@ -155,6 +169,8 @@ final class Checkpointer {
                 nextSequence++,
                 diskId,
                 log.endAddress(),
+                parts.files().nextSortedAddress(),
+                shelf.doubts,
                 dataFiles.values().stream().map(Checkpoint.FileImage::of).toList(),
                 new ArrayList<>(shelf.runs),
                 images);
@@ -186,13 +202,15 @@ final class Checkpointer {
                 entries.add(taken.entries());
             }
         }
-        if (!entries.isEmpty()) {
+        boolean isIndexed = draft.checkpoint.runs().size() > draft.shelf.runs.size();
+        if (!entries.isEmpty() && !isIndexed) {
             draft.checkpoint.runs().add(parts.index().add(new MergedCursor(entries)));
         }
         parts.health().indexBytes.add(files.write(draft.checkpoint, draft.shelf.whole));
         for (String name : draft.shelf.trash) {
             parts.disk().delete(name);
         }
+        parts.trash().emptied();
     }
 
     private void finish(Draft draft) {

@@ -1,7 +1,9 @@
 package quire.storage;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,5 +25,14 @@ interface Cursor {
             }
             return entry;
         };
+    }
+
+    /** The next entries, until their records add up to this many bytes. */
+    default List<IndexEntry> take(long bytes) throws IOException {
+        List<IndexEntry> taken = new ArrayList<>();
+        for (long left = bytes; left > 0 && next() instanceof IndexEntry entry; left -= entry.recordBytes()) {
+            taken.add(entry);
+        }
+        return taken;
     }
 }

@@ -9,17 +9,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file of {@link LogRecord}s: a segment of the log, or a file sorted by partition that splitting wrote.
  *
- * <p>Every byte of every data file has its own <i>address</i>, which is never reused. The log's count up from zero and
+ * <p>Every byte of every data file has its own <i>address</i>, which no other byte in use shares. The log's count up from zero and
  * the sorted files' from {@link #FIRST_SORTED_ADDRESS}.
  */
 final class DataFile {
     static final long FIRST_SORTED_ADDRESS = 1L << 62;
+
     private static final Pattern NAME = Pattern.compile("([0-7][0-9a-f]{15})-([0-9a-f]{8})\\.(log|sorted)");
 
     private final long address;
     private final int salt;
     private final String name;
-    private volatile long length;
+    private volatile long length; private volatile boolean damaged;
 
     /** @param salt random, so that no client can put something in a batch that would pass for a record */
     DataFile(long address, int salt, long length) {
@@ -64,7 +65,12 @@ final class DataFile {
         length = endAddress - address;
     }
 
-    boolean isSorted() {
+    /** A damaged file is split as soon as may be. That leaves holes in the index, which the {@link Audit} reports. */
+void markDamaged() { damaged = true; }
+
+boolean isDamaged() { return damaged; }
+
+boolean isSorted() {
         return address >= FIRST_SORTED_ADDRESS;
     }
 

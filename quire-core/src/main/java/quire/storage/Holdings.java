@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -7,6 +8,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.Entry;
+import quire.model.Payload;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 
@@ -34,6 +37,9 @@ final class Holdings {
     private volatile Standing standing;
     private volatile List<Truncation> truncations;
     private volatile boolean dropped;
+    private long retainedBytes;
+    private long transferBytes;
+    private long deaths;
 
     Holdings(int key, int journal, JournalState state, List<Integer> installedTransfers, List<Truncation> truncations) {
         this.key = key;
@@ -41,6 +47,7 @@ final class Holdings {
         this.memtable = new Memtable(key);
         this.standing = new Standing(state, NO_TRANSFER, new TreeSet<>(installedTransfers));
         this.truncations = truncations;
+        this.retainedBytes = retainedBytes(state);
     }
 
     static Holdings empty(int key, int journal) {
@@ -88,11 +95,62 @@ final class Holdings {
         return false;
     }
 
+    /** The size of all the batches that it retains, for the engine thread. */
+    long retainedBytes() {
+        return retainedBytes + transferBytes;
+    }
+
+    /** Rises whenever some stop being retained. */
+    long deaths() {
+        return deaths;
+    }
+
+    void apply(Entry entry) {
+        switch (entry.payload()) {
+            case Payload.Batch batch -> {
+                retainedBytes += batch.bytes().length;
+                state().apply(entry);
+            }
+            case Payload.Trims(var trims) ->
+                applyFreeing(
+                        entry, trims.stream().map(Payload.Trim::partitionId).toList());
+            case Payload.DeletePartitions(var ids) -> applyFreeing(entry, ids);
+            case Payload.EpochStart _, Payload.ExpireProducers _ -> state().apply(entry);
+        }
+    }
+
+    private void applyFreeing(Entry entry, List<Long> partitionIds) {
+        Set<Long> distinct = new HashSet<>(partitionIds);
+        retainedBytes -= retainedBytes(distinct);
+        state().apply(entry);
+        retainedBytes += retainedBytes(distinct);
+        deaths++;
+    }
+
+    private long retainedBytes(Set<Long> partitionIds) {
+        long bytes = 0;
+        for (long id : partitionIds) {
+            Partition partition = state().partition(id);
+            bytes += partition == null ? 0 : partition.retainedBytes();
+        }
+        return bytes;
+    }
+
+    private static long retainedBytes(JournalState state) {
+        return state.partitions().stream().mapToLong(Partition::retainedBytes).sum();
+    }
+
+    void addCopy(IndexEntry copy) {
+        memtable.addCopy(copy);
+        transferBytes += copy.isFromTransfer() && copy.origin() == openTransfer() ? copy.sizeBytes() : 0;
+    }
+
     List<Truncation> truncations() {
         return truncations;
     }
 
     void addTruncation(Truncation range) {
+        deaths++;
         truncations = Stream.concat(truncations.stream(), Stream.of(range)).toList();
     }
 
@@ -110,6 +168,8 @@ final class Holdings {
 
     /** The copies of any other transfer that wasn't installed are dead from now on. */
     void setOpenTransfer(int transfer) {
+        deaths += transferBytes > 0 ? 1 : 0;
+        transferBytes = 0;
         standing = new Standing(standing.state, transfer, standing.installedTransfers);
     }
 
@@ -119,6 +179,9 @@ final class Holdings {
             installed.add(transfer);
         }
         standing = new Standing(state, NO_TRANSFER, installed);
+        retainedBytes = retainedBytes(state);
+        transferBytes = 0;
+        deaths++;
     }
 
     boolean isDropped() {

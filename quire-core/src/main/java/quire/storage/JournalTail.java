@@ -121,7 +121,7 @@ final class JournalTail {
         if (next.batch != null) {
             holdings.memtable().addCommitted(next.batch);
         }
-        holdings.state().apply(next.entry);
+        holdings.apply(next.entry);
         return next.entry;
     }
 

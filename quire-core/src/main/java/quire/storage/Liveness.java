@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,10 @@ final class Liveness {
         byKey.remove(replica.key());
     }
 
+    Collection<Holdings> replicas() {
+        return byKey.values();
+    }
+
     @Nullable
     Holdings replica(int key) {
         return byKey.get(key);
@@ -29,6 +34,9 @@ final class Liveness {
 
     boolean isLive(IndexEntry entry) {
         Holdings replica = byKey.get(entry.replica());
-        return replica != null && replica.retains(entry) && files.holding(entry.address()) != null;
+        return replica != null
+                && replica.retains(entry)
+                && files.holding(entry.address()) instanceof DataFile file
+                && entry.address() + entry.recordBytes() <= file.end();
     }
 }

@@ -55,8 +55,9 @@ record LogRecord(long address, ByteBuffer bytes) {
         CREATE,
         DROP,
         /** No body. Follows the last flush before a lull, as proof that the flush finished. */
-        MARK
-    }
+        MARK,
+/** Committed end (8), end (8). The entries between them follow once more, and replace the old only if all do. */
+REWRITE }
 
     /** The length that the header at this index claims, or 0 if it can't be a header. */
     static int claimedLength(ByteBuffer buffer, int index) {
@@ -97,7 +98,9 @@ record LogRecord(long address, ByteBuffer bytes) {
         header.putInt(0, (int) crc.getValue() ^ seal);
     }
 
-    int length() {
+    LogRecord copy() { return new LogRecord(address, ByteBuffer.allocate(length()).put(0, bytes, 0, length())); }
+
+int length() {
         return bytes.limit();
     }
 
@@ -127,20 +130,21 @@ record LogRecord(long address, ByteBuffer bytes) {
         return kind() == Kind.BATCH || kind() == Kind.COPY;
     }
 
-    /** For BATCH, CONTROL, TRUNCATE and INSTALL. */
+    /** For BATCH, CONTROL, TRUNCATE, INSTALL and REWRITE. */
     long committedEnd() {
         return kind() == Kind.BATCH ? bytes.getLong(41) - bytes.getInt(53) : bytes.getLong(HEADER_BYTES);
     }
 
-    /** For BATCH and CONTROL. */
+    /** The rest of the body, for CONTROL, TRUNCATE, INSTALL and REWRITE. */
+ByteReader afterCommittedEnd() { ByteReader in = body(); in.int64(); return in; }
+
+/** For BATCH and CONTROL. */
     Entry entry() {
         if (kind() == Kind.BATCH) {
             var batch = new Payload.Batch(bytes.getLong(17), batchBytes(length() - BATCH_HEADER_BYTES));
             return new Entry(bytes.getLong(41), bytes.getInt(49), bytes.getLong(25), batch);
         }
-        ByteReader in = body();
-        in.int64();
-        return Entry.read(in);
+        return Entry.read(afterCommittedEnd());
     }
 
     /** For BATCH and COPY. */

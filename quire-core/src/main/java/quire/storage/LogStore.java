@@ -3,11 +3,13 @@ package quire.storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,8 @@ public final class LogStore implements Store {
     private final LogWriter log;
     private final Checkpointer checkpointer;
     private final long diskId;
-    private final AtomicBoolean merging = new AtomicBoolean();
+    private final Housekeeper housekeeper;
+    private long deathsOfDropped;
     private volatile long recoveryMillis;
 
     /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
@@ -42,9 +45,11 @@ public final class LogStore implements Store {
                 LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
             }
             recovery.secure();
-            LogStore store = new LogStore(disk, config, threads, random, recovery);
+            LogStore store =
+                    new LogStore(new Reserve(disk, config, recovery.listing()), config, threads, random, recovery);
             store.checkpointer.checkpointNow();
             recovery.tidy(store.parts.index().runs());
+            store.housekeeper.gauge().measure(recovery.freshAddress());
             store.recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
             LOG.info(
                     "Recovered {} journal replicas in {} ms, replaying {} KiB of log",
@@ -58,11 +63,13 @@ public final class LogStore implements Store {
         }
     }
 
-    private LogStore(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random, Recovery recovery) {
+    private LogStore(
+            Reserve disk, StoreConfig config, StoreThreads threads, RandomGenerator random, Recovery recovery) {
         this.random = random;
         Health health = new Health(threads.engine());
         Liveness liveness = new Liveness(recovery.files());
         Trash trash = new Trash();
+        Doubts doubts = recovery.doubts();
         Checkpoint last = recovery.checkpoint();
         parts = new StoreParts(
                 config,
@@ -71,12 +78,15 @@ public final class LogStore implements Store {
                 health,
                 recovery.files(),
                 new LogCache(config.cacheBytes(), recovery.freshAddress()),
-                new RunIndex(config, disk, health, liveness, trash, last.runs()),
+                new RunIndex(config, disk, health, liveness, trash, doubts, recovery.runs()),
                 liveness,
-                trash);
+                trash,
+                doubts);
         diskId = last.diskId() != 0 && recovery.losses().isEmpty() ? last.diskId() : random.nextLong(1, Long.MAX_VALUE);
         log = new LogWriter(parts, recovery.identity(), random, this::noteFlush);
         checkpointer = new Checkpointer(parts, log, replicas.values(), diskId, recovery.nextSequence());
+        // The background thread has a generator of its own, since they need not be safe to share.
+        housekeeper = new Housekeeper(parts, log, disk, recovery.listing(), new SplittableRandom(random.nextLong()));
         recovery.tails().forEach(this::adopt);
     }
 
@@ -134,6 +144,7 @@ public final class LogStore implements Store {
         if (replica != null) {
             log.append(Kind.DROP, replica.tail().holdings().key(), LogWriter.NO_BODY);
             parts.liveness().drop(replica.tail().holdings());
+            deathsOfDropped += replica.tail().holdings().deaths() + 1;
         }
     }
 
@@ -165,23 +176,30 @@ public final class LogStore implements Store {
         }
         shedMemory();
         log.tick();
-        checkpointer.tick(nowMillis);
-        if (!merging.getAndSet(true)) {
-            merge();
+        checkpointer.tick(nowMillis, space() != Space.ENOUGH);
+        housekeeper.tick(outlook(nowMillis));
+    }
+
+    private Outlook outlook(long nowMillis) {
+        long closedAddress = log.closedAddress();
+        Set<DataFile> pinned = new HashSet<>();
+        long retainedBytes = 0;
+        long deaths = deathsOfDropped;
+        for (StoredReplica replica : replicas.values()) {
+            Set<DataFile> segments = segmentsWithUncommitted(replica.tail(), closedAddress);
+if (segments.stream().anyMatch(DataFile::isDamaged)) { replica.rewriteUncommitted(); }
+pinned.addAll(segments);
+retainedBytes += replica.tail().holdings().retainedBytes(); deaths += replica.tail().holdings().deaths();
         }
+        return new Outlook(nowMillis, log.flushedAddress(), closedAddress, pinned, retainedBytes, deaths);
     }
 
-    private void merge() {
-        parts.health().run(parts.threads().background(), () -> {
-            if (parts.index().step()) {
-                merge();
-            } else {
-                merging.set(false);
-            }
-        });
-    }
+    private Set<DataFile> segmentsWithUncommitted(JournalTail tail, long beforeAddress) {
+Set<DataFile> segments = new HashSet<>();
+for (long position = tail.committedEnd(); position < tail.end() && tail.address(position) < beforeAddress; position++) { segments.add(Objects.requireNonNull(parts.files().holding(tail.address(position)))); }
+return segments; }
 
-    private void shedMemory() {
+private void shedMemory() {
         long entries = 0;
         for (StoredReplica replica : replicas.values()) {
             entries += replica.tail().holdings().memtable().size();
@@ -205,7 +223,7 @@ public final class LogStore implements Store {
 
     @Override
     public Space space() {
-        return Space.ENOUGH;
+        return housekeeper.gauge().space(log.endAddress());
     }
 
     @Override
@@ -219,8 +237,8 @@ public final class LogStore implements Store {
                 health.indexBytes.sum(),
                 health.readBytes.sum(),
                 health.damagedRanges.sum(),
-                parts.files().bytes(),
-                0,
+                housekeeper.gauge().usedBytes(),
+                housekeeper.gauge().freeBytes(),
                 parts.files().all().size() + parts.index().runs().size(),
                 recoveryMillis);
     }

@@ -1,6 +1,8 @@
 package quire.storage;
 
 import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quire.model.Entry;
@@ -10,12 +12,19 @@ import quire.storage.LogRecord.Kind;
 final class LogWriter {
     static final byte[] NO_BODY = {};
 
+    /** A segment ends early after one batch for this many of its bytes, which bounds its table of contents. */
+    private static final int SEGMENT_BYTES_PER_BATCH = 256;
+
+    record ClosedSegment(DataFile file, EntryList entries) {}
+
     private final StoreParts parts;
     private final LogCache cache;
     private final RandomGenerator random;
     private final LogFlusher flusher;
     private final ByteBuffer header = ByteBuffer.allocate(LogRecord.BATCH_HEADER_BYTES);
-    private Identity identity;
+    private final Queue<ClosedSegment> closedSegments = new ConcurrentLinkedQueue<>();
+    private EntryList segmentEntries = new EntryList();
+    private volatile Identity identity;
     private @Nullable DataFile segment;
     private long flushedAddress;
     private long records;
@@ -37,6 +46,19 @@ final class LogWriter {
         });
     }
 
+    /** Any thread may take from it. */
+    Queue<ClosedSegment> closedSegments() {
+        return closedSegments;
+    }
+
+    /** The segments that start before this are complete and flushed. */
+    long closedAddress() {
+        DataFile unfinished =
+                flushedAddress == endAddress() ? segment : parts.files().holding(flushedAddress);
+        return unfinished == null ? flushedAddress : unfinished.address();
+    }
+
+    /** Any thread may ask. */
     Identity identity() {
         return identity;
     }
@@ -79,6 +101,7 @@ final class LogWriter {
         LogRecord.startHeader(header, Kind.BATCH, located.replica());
         LogRecord.putBatchFields(
                 header, located, entry.position(), entry.epoch(), (int) (entry.position() - committedEnd));
+        segmentEntries.add(located);
         finish(file, batch);
     }
 
@@ -87,6 +110,7 @@ final class LogWriter {
         DataFile file = openSegment();
         LogRecord.startHeader(header, Kind.COPY, located.replica());
         LogRecord.putBatchFields(header, located, 0, located.origin(), 0);
+        segmentEntries.add(located);
         finish(file, batch);
     }
 
@@ -109,7 +133,8 @@ final class LogWriter {
         cache.append(rest, rest.length, flushedAddress);
         file.endAt(endAddress());
         records++;
-        if (file.length() >= parts.config().segmentBytes()) {
+        int segmentBytes = parts.config().segmentBytes();
+        if (file.length() >= segmentBytes || segmentEntries.size() * SEGMENT_BYTES_PER_BATCH >= segmentBytes) {
             closeSegment();
         }
         if (!flushScheduled) {
@@ -123,7 +148,20 @@ final class LogWriter {
     }
 
     private void closeSegment() {
-        segment = null;
+        if (segment != null) {
+            closedSegments.add(new ClosedSegment(segment, segmentEntries));
+            segmentEntries = new EntryList();
+            segment = null;
+        }
+    }
+
+    /** Lets the space of a segment be freed without waiting for traffic to fill it. */
+    void closeSegmentIfMostlyDead(long deadBytes) {
+        if (segment != null
+                && segment.length() >= parts.config().segmentBytes() / 8
+                && deadBytes >= segment.length() / 2) {
+            closeSegment();
+        }
     }
 
     void flush() {
@@ -132,6 +170,7 @@ final class LogWriter {
 
     /** Marks the end of a burst. Without that, damage to the last flushed records would pass for a torn write. */
     void tick() {
+        flusher.resume(); if (segment != null && segment.isDamaged()) { closeSegment(); }
         if (endAtLastTick == endAddress() && flushedAddress == endAddress() && markedAddress < endAddress()) {
             append(Kind.MARK, 0, NO_BODY);
             markedAddress = endAddress();

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
@@ -26,7 +27,7 @@ final class PartitionReader {
         private final transient OffsetRange range;
 
         Missing(int journal, OffsetRange range) {
-            super("Offsets %d to %d of partition %d in journal %d can't be read here until another replica mends them."
+            super("Offsets %d to %d of partition %d in journal %d can't be read here until they are mended."
                     .formatted(range.from(), range.to() - 1, range.partitionId(), journal));
             this.range = range;
         }
@@ -146,7 +147,18 @@ final class PartitionReader {
     @Nullable
     BatchInfo firstBatchWithTimestamp(long partitionId, long offset, long timestamp) throws IOException {
         return untilStable(partitionId, retained -> {
-            for (Walk walk = new Walk(retained, Math.max(offset, retained.from())); walk.offset < retained.to(); ) {
+            long version = version();
+            long from = Math.max(offset, retained.from());
+            if (from >= retained.to()) {
+                return null;
+            }
+            IndexEntry found = first(new Probe(replica.key(), partitionId, from, Probe.ANY, Probe.ANY, timestamp));
+            if (parts.doubts().level() == Doubts.Level.NONE && version == version()) {
+                return found == null || found.endOffset() > retained.to() ? null : found.info();
+            }
+            // The search skips, so it can't see holes, and the true answer may lie in one.
+
+            for (Walk walk = new Walk(retained, from); walk.offset < retained.to(); ) {
                 IndexEntry entry = walk.next();
                 if (entry.maxTimestamp() >= timestamp) {
                     return entry.info();
@@ -156,22 +168,51 @@ final class PartitionReader {
         });
     }
 
+    /** @param offset where to go on from */
+    record Progress(long offset, boolean foundHole, boolean isAtEnd) {}
+
+    /** Checks that the index has a partition's next batches, up to and including the first hole, which it reports. */
+    Progress findHole(long partitionId, long offset, int maxBatches) throws IOException {
+        try {
+            return Objects.requireNonNull(untilStable(partitionId, retained -> {
+                Walk walk = new Walk(retained, Math.max(offset, retained.from()));
+                for (int i = 0; i < maxBatches && walk.offset < retained.to(); i++) {
+                    walk.next();
+                }
+                return new Progress(walk.offset, false, walk.offset >= retained.to());
+            }));
+        } catch (Missing hole) {
+            return new Progress(hole.range.to(), true, false);
+        }
+    }
+
+    private long version() {
+        return parts.index().version() + parts.files().version();
+    }
+
     private <T> @Nullable T untilStable(long partitionId, Lookup<T> lookup) throws IOException {
         while (true) {
-            long version = parts.index().version();
+            long version = version();
+            boolean isIndexWhole = isIndexWhole();
             OffsetRange retained = retained(partitionId);
             try {
                 return lookup.attempt(retained);
             } catch (Missing | DamagedRunException e) {
                 OffsetRange now = retained(partitionId);
-                if (version == parts.index().version() && now.from() == retained.from() && now.to() >= retained.to()) {
-                    if (e instanceof Missing missing) {
+                if (version == version() && now.from() == retained.from() && now.to() >= retained.to()) {
+                    if (e instanceof DamagedRunException damaged) {
+                        parts.index().noteDamage(damaged.run());
+                    } else if (e instanceof Missing missing && isIndexWhole && isIndexWhole()) {
                         parts.health().damaged(replica, missing.range);
                     }
                     throw e;
                 }
             }
         }
+    }
+
+    private boolean isIndexWhole() {
+        return parts.doubts().level() != Doubts.Level.INDEX_INCOMPLETE;
     }
 
     private OffsetRange retained(long partitionId) {

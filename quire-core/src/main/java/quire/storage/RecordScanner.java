@@ -2,6 +2,7 @@ package quire.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a data file's valid records in order, stepping over whatever lies between them. */
@@ -59,7 +60,11 @@ final class RecordScanner {
                     ? ByteBuffer.allocate(wanted)
                     : window.clear().limit(wanted);
             windowAddress = address;
-            disk.read(file.name(), address - file.address(), window);
+            try {
+                disk.read(file.name(), address - file.address(), window);
+            } catch (NoSuchFileException gone) {
+                // It has no records, like one that was cut short.
+            }
             if (window.flip().limit() < wanted) {
                 endAddress = address + window.limit();
             }

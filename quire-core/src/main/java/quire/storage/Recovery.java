@@ -19,7 +19,7 @@ final class Recovery {
     private final Disk disk;
     private final SortedMap<String, Long> listing;
     private final SortedMap<Long, DataFile> onDisk = new TreeMap<>();
-    private final DataFiles files = new DataFiles();
+    private final DataFiles files;
     private final List<String> losses = new ArrayList<>();
     private final Checkpoint checkpoint;
     private final Replay replay;
@@ -40,6 +40,7 @@ final class Recovery {
         });
         Checkpoint newest = CheckpointFiles.readNewest(disk, listing);
         checkpoint = newest != null ? newest : withoutCheckpoint(nodeId);
+        files = new DataFiles(checkpoint.nextSortedAddress());
         findNamedFiles();
         replay = new Replay(disk, checkpoint, files);
         replayLog();
@@ -62,21 +63,23 @@ final class Recovery {
         if (!onDisk.isEmpty()) {
             losses.add("no checkpoint can be read");
         }
-        return new Checkpoint(identity, 0, 0, 0, List.of(), List.of(), List.of());
+        return new Checkpoint(
+                identity, 0, 0, 0, DataFile.FIRST_SORTED_ADDRESS, Doubts.Level.NONE, List.of(), List.of(), List.of());
     }
 
     private void findNamedFiles() {
         for (Checkpoint.FileImage image : checkpoint.files()) {
             DataFile file = image.toFile();
             Long length = listing.get(file.name());
-            if (length == null) {
+            if (length == null || length == 0) {
                 losses.add(file + " is missing");
-            } else {
-                files.add(file);
-                if (length < file.length()) {
-                    losses.add(file + " is " + (file.length() - length) + " bytes short");
-                }
+                continue;
             }
+            if (length < file.length()) {
+                losses.add(file + " is " + (file.length() - length) + " bytes short");
+                file.endAt(file.address() + length);
+            }
+            files.add(file);
         }
     }
 
@@ -118,6 +121,27 @@ final class Recovery {
 
     Checkpoint checkpoint() {
         return checkpoint;
+    }
+
+    SortedMap<String, Long> listing() {
+        return listing;
+    }
+
+    /** The index's files, but for any that are plainly damaged. */
+    List<Run> runs() {
+        return checkpoint.runs().stream()
+                .filter(run -> listing.getOrDefault(run.name(), 0L) == run.length())
+                .toList();
+    }
+
+    Doubts doubts() {
+        Doubts doubts = new Doubts(checkpoint.doubts());
+        if (runs().size() < checkpoint.runs().size()) {
+            doubts.indexLost();
+        } else if (!losses.isEmpty()) {
+            doubts.suspectHoles();
+        }
+        return doubts;
     }
 
     Identity identity() {
@@ -172,7 +196,7 @@ final class Recovery {
      */
     void tidy(List<Run> runs) throws IOException {
         Set<String> used = new HashSet<>();
-        files.all().forEach(file -> used.add(file.name()));
+        files.all().forEach(file -> used.addAll(List.of(file.name(), Contents.nameFor(file))));
         runs.forEach(run -> used.add(run.name()));
         for (String name : listing.keySet()) {
             if (used.contains(name)) {
@@ -182,7 +206,8 @@ final class Recovery {
                 disk.rename(name, SET_ASIDE + name);
             } else if (DataFile.named(name, 0) != null
                     || CheckpointFiles.isCheckpoint(name)
-                    || name.endsWith(RunIndex.SUFFIX)) {
+                    || name.endsWith(RunIndex.SUFFIX)
+                    || name.endsWith(Contents.SUFFIX)) {
                 disk.delete(name);
             }
         }

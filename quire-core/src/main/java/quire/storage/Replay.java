@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
@@ -16,7 +17,10 @@ final class Replay {
     /** Replicas that lost an entry, and its address. Nothing after that can be applied to them. */
     private final Map<Integer, Long> lostFrom = new TreeMap<>();
 
-    private Identity identity;
+    /** A REWRITE, and those of its entries that have followed so far. */
+private record Rewrite(int key, long address, long count, List<LogRecord> entries) {}
+
+private Identity identity; private @Nullable Rewrite rewrite;
 
     Replay(Disk disk, Checkpoint checkpoint, DataFiles files) throws IOException {
         identity = checkpoint.identity();
@@ -59,6 +63,7 @@ final class Replay {
 
     /** @param endAddress beyond every record on the disk */
     Collection<JournalTail> finish(long endAddress) {
+if (rewrite != null && byKey.get(rewrite.key) instanceof JournalTail unfinished) { unfinished.holdings().addTruncation(new Holdings.Truncation(rewrite.address, endAddress)); }
         lostFrom.forEach((key, address) -> {
             JournalTail tail = byKey.get(key);
             if (tail != null) {
@@ -76,7 +81,7 @@ final class Replay {
                 byKey.put(key, new JournalTail(Holdings.empty(key, record.body().int32())));
             case DROP -> byKey.remove(key);
             case MARK -> {}
-            case BATCH, CONTROL, COPY, TRUNCATE, INSTALL -> {
+            case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE -> {
                 JournalTail tail = byKey.get(key);
                 if (tail != null && !lostFrom.containsKey(key)) {
                     applyTo(tail, record);
@@ -85,27 +90,29 @@ final class Replay {
         }
     }
 
-    private static void applyTo(JournalTail tail, LogRecord record) {
+    private void applyTo(JournalTail tail, LogRecord record) {
         if (record.kind() == LogRecord.Kind.COPY) {
-            tail.holdings().memtable().addCopy(record.indexEntry());
+            tail.holdings().addCopy(record.indexEntry());
             return;
         }
         while (tail.committedEnd() < record.committedEnd()) {
             tail.commitNext();
         }
-        if (record.kind() == LogRecord.Kind.BATCH || record.kind() == LogRecord.Kind.CONTROL) {
-            add(tail, record);
-            return;
-        }
-        ByteReader body = record.body();
-        body.int64();
-        if (record.kind() == LogRecord.Kind.TRUNCATE) {
-            tail.truncate(body.int64(), record.address());
-        } else {
-            int transfer = body.int32();
-            tail.install(JournalState.decode(body.bytes()), transfer, record.address());
-        }
-    }
+        switch (record.kind()) {
+case TRUNCATE -> tail.truncate(record.afterCommittedEnd().int64(), record.address());
+case INSTALL -> { ByteReader body = record.afterCommittedEnd(); int transfer = body.int32(); tail.install(JournalState.decode(body.bytes()), transfer, record.address()); }
+case REWRITE -> { long count = record.afterCommittedEnd().int64() - record.committedEnd(); rewrite = new Rewrite(record.replica(), record.address(), count, new ArrayList<>()); }
+default -> addOrRewrite(tail, record);
+} }
+
+private void addOrRewrite(JournalTail tail, LogRecord record) {
+ if (rewrite == null) { add(tail, record); return; }
+ rewrite.entries.add(record.copy());
+ if (rewrite.entries.size() == rewrite.count) {
+  tail.truncate(tail.committedEnd(), rewrite.address);
+  rewrite.entries.forEach(entry -> add(tail, entry));
+  rewrite = null;
+ } }
 
     private static void add(JournalTail tail, LogRecord record) {
         Entry entry = record.entry();

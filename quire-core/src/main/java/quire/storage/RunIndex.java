@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ final class RunIndex implements BatchIndex {
     private final RunReader reader;
     private final Liveness liveness;
     private final Trash trash;
+    private final Doubts doubts;
+    private final Set<Run> damaged = ConcurrentHashMap.newKeySet();
     private final int entriesPerStep;
     /** Runs count as at least this large, so that a trickle of tiny ones doesn't make the stack deep. */
     private final int smallRunBytes;
@@ -29,14 +33,23 @@ final class RunIndex implements BatchIndex {
     private volatile List<Run> runs;
     private volatile long version;
     private long nextNumber;
+    private boolean mergeAll;
 
-    RunIndex(StoreConfig config, Disk disk, Health health, Liveness liveness, Trash trash, List<Run> runs) {
+    RunIndex(
+            StoreConfig config,
+            Disk disk,
+            Health health,
+            Liveness liveness,
+            Trash trash,
+            Doubts doubts,
+            List<Run> runs) {
+        this.doubts = doubts;
         this.disk = disk;
         this.health = health;
         this.reader = new RunReader(disk, health, config.indexCacheBytes());
         this.liveness = liveness;
         this.trash = trash;
-        this.entriesPerStep = Math.max(16, config.stepBytes() / 128);
+        this.entriesPerStep = config.entriesPerStep();
         this.smallRunBytes = config.checkpointBytes() / 512;
         this.runs = runs;
         for (Run run : runs) {
@@ -71,28 +84,67 @@ final class RunIndex implements BatchIndex {
     }
 
     @Override
-    public boolean step() throws IOException {
-        startMergeIfDue();
-        if (merges.isEmpty()) {
-            return false;
+    public void shedDeadEntries() {
+        mergeAll = true;
+    }
+
+    @Override
+    public void noteDamage(Run run) {
+        damaged.add(run);
+    }
+
+    @Override
+    public boolean step(long roomBytes) throws IOException {
+        if (!damaged.isEmpty()) {
+            dropDamaged();
         }
-        if (merges.getFirst().step()) {
-            merges.pop();
+        try {
+            startMergeIfDue(roomBytes);
+            if (merges.isEmpty()) {
+                return false;
+            }
+            if (merges.getFirst().step()) {
+                merges.pop();
+            }
+        } catch (DamagedRunException e) {
+            noteDamage(e.run());
+        } catch (DiskFullException e) {
+            abandonMerges();
+            throw e;
         }
         return true;
     }
 
-    private void startMergeIfDue() throws IOException {
+    private void dropDamaged() throws IOException {
+        Set<Run> noted = Set.copyOf(damaged);
+        damaged.removeAll(noted);
+        List<Run> lost = runs.stream().filter(noted::contains).toList();
+        if (!lost.isEmpty()) {
+            abandonMerges();
+            doubts.indexLost();
+            replace(lost, List.of());
+        }
+    }
+
+    private void abandonMerges() throws IOException {
+        while (!merges.isEmpty()) {
+            merges.pop().output.abandon();
+        }
+    }
+
+    private void startMergeIfDue(long roomBytes) throws IOException {
         int firstIdle =
                 merges.isEmpty() ? 0 : runs.indexOf(merges.getFirst().inputs.getLast()) + 1;
         int from = runs.size();
         long newerBytes = 0;
         for (int i = runs.size() - 1; i >= firstIdle; i--) {
             long bytes = Math.max(runs.get(i).length(), smallRunBytes);
-            from = 2 * bytes <= newerBytes ? i : from;
+            boolean isDue = 2 * bytes <= newerBytes || i == 0 && mergeAll;
             newerBytes += bytes;
+            from = isDue && newerBytes <= roomBytes ? i : from;
         }
         if (from < runs.size()) {
+            mergeAll &= from > 0;
             merges.push(new Merge(runs.subList(from, runs.size())));
         }
     }
@@ -104,8 +156,12 @@ final class RunIndex implements BatchIndex {
     private void publish(List<Run> replaced, Run run) throws IOException {
         disk.sync(run.name());
         health.indexBytes.add(run.length());
+        replace(replaced, List.of(run));
+    }
+
+    private void replace(List<Run> replaced, List<Run> replacements) {
         List<Run> next = new ArrayList<>(runs);
-        next.add(replaced.isEmpty() ? next.size() : next.indexOf(replaced.getFirst()), run);
+        next.addAll(replaced.isEmpty() ? next.size() : next.indexOf(replaced.getFirst()), replacements);
         next.removeAll(replaced);
         runs = List.copyOf(next);
         version++;

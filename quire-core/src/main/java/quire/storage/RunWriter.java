@@ -24,10 +24,19 @@ final class RunWriter {
 
     static Run write(Disk disk, String name, Cursor entries) throws IOException {
         RunWriter writer = new RunWriter(disk, name);
-        for (IndexEntry entry = entries.next(); entry != null; entry = entries.next()) {
-            writer.add(entry);
+        try {
+            for (IndexEntry entry = entries.next(); entry != null; entry = entries.next()) {
+                writer.add(entry);
+            }
+            return writer.finish();
+        } catch (DiskFullException | DamagedRunException e) {
+            writer.abandon();
+            throw e;
         }
-        return writer.finish();
+    }
+
+    void abandon() throws IOException {
+        disk.delete(name);
     }
 
     void add(IndexEntry entry) throws IOException {

@@ -10,4 +10,5 @@ record StoreParts(
         LogCache cache,
         BatchIndex index,
         Liveness liveness,
-        Trash trash) {}
+        Trash trash,
+        Doubts doubts) {}

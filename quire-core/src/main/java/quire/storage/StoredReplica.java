@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.util.stream.LongStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -137,7 +138,7 @@ final class StoredReplica implements Replica {
                     log.nextAddress(),
                     origin);
             log.appendCopy(located, batch.bytes());
-            holdings.memtable().addCopy(located);
+            holdings.addCopy(located);
         }
     }
 
@@ -165,7 +166,15 @@ final class StoredReplica implements Replica {
         tail.install(state, transfer, installAddress);
     }
 
-    /** Takes note of the log's latest flush. Returns whether {@link #flushedEnd} rose. */
+    /** Writes the uncommitted entries again, so that the damaged segment that held some of them can be split. */
+void rewriteUncommitted() {
+ List<Entry> entries = LongStream.range(committedEnd(), end()).mapToObj(this::entry).toList();
+ byte[] body = startBody().int64(end()).toArray();
+ tail.truncate(committedEnd(), log.append(Kind.REWRITE, holdings.key(), body));
+ entries.forEach(this::append);
+}
+
+/** Takes note of the log's latest flush. Returns whether {@link #flushedEnd} rose. */
     boolean noteFlush() {
         long before = flushedEnd;
         if (installAddress < log.flushedAddress()) {

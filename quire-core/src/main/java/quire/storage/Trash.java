@@ -10,6 +10,7 @@ import java.util.List;
 final class Trash {
     private final List<String> names = new ArrayList<>();
     private volatile long bytes;
+    private volatile long takenBytes;
 
     void add(String name, long length) {
         names.add(name);
@@ -24,7 +25,18 @@ final class Trash {
     List<String> take() {
         List<String> taken = List.copyOf(names);
         names.clear();
+        takenBytes = bytes;
         bytes = 0;
         return taken;
+    }
+
+    /** Those that were taken have been deleted. */
+    void emptied() {
+        takenBytes = 0;
+    }
+
+    /** Includes those taken but not yet deleted. */
+    long bytesOnDisk() {
+        return bytes + takenBytes;
     }
 }

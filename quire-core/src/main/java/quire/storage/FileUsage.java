@@ -1,0 +1,71 @@
+package quire.storage;
+
+import java.io.IOException;
+
+/** How much of a data file was live when it was last surveyed. Until then, all of it is taken to be. */
+final class FileUsage {
+    private static final long NEVER = Long.MIN_VALUE;
+
+    final DataFile file;
+    /** When this run of the node first saw the file complete. */
+    final long sinceMillis;
+
+    private long liveBytes;
+    private long liveBatchBytes;
+    private long surveyedAtDeaths = NEVER;
+    private long mostlyDeadSinceMillis = Long.MAX_VALUE;
+
+    FileUsage(DataFile file, long nowMillis) {
+        this.file = file;
+        this.sinceMillis = nowMillis;
+        this.liveBytes = file.length();
+        this.liveBatchBytes = file.length();
+    }
+
+    /** What splitting it would write. */
+    long liveBytes() {
+        return liveBytes;
+    }
+
+    /** Without the records' headers, as partitions count it. */
+    long liveBatchBytes() {
+        return liveBatchBytes;
+    }
+
+    long deadBytes() {
+        return file.length() - liveBytes;
+    }
+
+    double liveFraction() {
+        return (double) liveBytes / Math.max(1, file.length());
+    }
+
+    long mostlyDeadSinceMillis() {
+        return mostlyDeadSinceMillis;
+    }
+
+    boolean isUpToDate(Outlook outlook) {
+        return surveyedAtDeaths == outlook.deaths();
+    }
+
+    FileUsage outdated() {
+        surveyedAtDeaths = NEVER;
+        return this;
+    }
+
+    FileUsage survey(Cursor liveEntries, Outlook outlook) throws IOException {
+        long bytes = 0;
+        long batchBytes = 0;
+        for (IndexEntry entry = liveEntries.next(); entry != null; entry = liveEntries.next()) {
+            bytes += entry.recordBytes();
+            batchBytes += entry.sizeBytes();
+        }
+        liveBytes = bytes;
+        liveBatchBytes = batchBytes;
+        surveyedAtDeaths = outlook.deaths();
+        if (liveFraction() <= SplitPolicy.MOSTLY_DEAD) {
+            mostlyDeadSinceMillis = Math.min(mostlyDeadSinceMillis, outlook.nowMillis());
+        }
+        return this;
+    }
+}

@@ -1,0 +1,28 @@
+package quire.storage;
+
+import java.util.Set;
+
+/**
+ * What the engine thread tells the background thread at each tick.
+ *
+ * @param closedAddress the segments before this are complete and flushed
+ * @param pinned those of them that hold uncommitted entries
+ * @param retainedBytes the size of all the batches that the replicas retain
+ * @param deaths changes whenever a batch has stopped being retained
+ */
+record Outlook(
+        long nowMillis,
+        long flushedAddress,
+        long closedAddress,
+        Set<DataFile> pinned,
+        long retainedBytes,
+        long deaths) {
+    boolean isClosed(DataFile file) {
+        return file.isSorted() || file.address() < closedAddress;
+    }
+
+    /** Whether each batch in the file is either committed or dead. */
+    boolean isSettled(DataFile file) {
+        return isClosed(file) && !pinned.contains(file);
+    }
+}

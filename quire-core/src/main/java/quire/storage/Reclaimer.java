@@ -1,0 +1,190 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees the space of dead batches, by deleting and splitting data files. The background thread's.
+ *
+ * <p>The replicas know exactly how many bytes they retain, but not in which files. So while the files' last surveys add
+ * up to much more than that, it surveys them in turn, and otherwise it does nothing. Since "much" is a share of what is
+ * retained, the cost follows the rate at which data dies, not the amount kept nor the number of partitions.
+ */
+final class Reclaimer {
+    private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
+    private static final long RETRY_MILLIS = 1_000;
+
+    private final StoreParts parts;
+    private final Contents contents;
+    private final SpaceGauge gauge;
+    private final LogWriter log;
+    private final RandomGenerator random;
+    private final SplitPolicy policy;
+    /** The settled files, oldest first. */
+    private final Map<DataFile, FileUsage> settled = new LinkedHashMap<>();
+    /** The same, least recently surveyed first, but for those being split. */
+    private final SequencedSet<FileUsage> surveyOrder = new LinkedHashSet<>();
+
+    private final Deque<FileUsage> toCheckBeforeSplit = new ArrayDeque<>();
+    private final List<FileUsage> chosen = new ArrayList<>();
+    private @Nullable Split split;
+
+    private long presumedLiveBytes;
+    private long budgetBytes;
+    private long budgetedAddress;
+    private long chooseAtMillis = Long.MIN_VALUE;
+    private long retiredBytes;
+
+    Reclaimer(StoreParts parts, Contents contents, SpaceGauge gauge, LogWriter log, RandomGenerator random) {
+
+        this.parts = parts;
+        this.contents = contents;
+        this.gauge = gauge;
+        this.log = log;
+        this.random = random;
+        this.policy = new SplitPolicy(parts.config());
+
+        this.budgetedAddress = log.endAddress();
+    }
+
+    /** Takes in newly settled files, and allows splitting as much as the log has written, and some more. */
+    void tick(Outlook outlook) {
+        presumedLiveBytes = 0;
+        for (DataFile file : parts.files().all()) {
+            FileUsage usage = settled.get(file);
+            if (usage == null && outlook.isSettled(file)) {
+                usage = admit(file, outlook);
+            }
+            presumedLiveBytes += usage == null ? file.length() : usage.liveBatchBytes();
+        }
+        long earned =
+                outlook.flushedAddress() - budgetedAddress + parts.config().stepBytes();
+        budgetBytes = Math.min(budgetBytes + earned, parts.config().segmentBytes());
+        budgetedAddress = outlook.flushedAddress();
+    }
+
+    private FileUsage admit(DataFile file, Outlook outlook) {
+        FileUsage usage = new FileUsage(file, outlook.nowMillis());
+        settled.put(file, usage);
+        surveyOrder.addLast(usage);
+        return usage;
+    }
+
+    /** Returns whether it did anything. */
+    boolean step(Outlook outlook) throws IOException {
+        boolean isShortOfSpace = gauge.space(outlook.flushedAddress()) != Store.Space.ENOUGH;
+        boolean surveyed = surveyIfDue(outlook, isShortOfSpace);
+        try {
+            return stepSplit(outlook, isShortOfSpace) || surveyed;
+        } catch (DiskFullException | DamagedRunException e) {
+            LOG.warn("Splitting is put off: {}", e.getMessage());
+            if (split != null) {
+                split.abandon();
+            }
+            split = null;
+            chosen.forEach(usage -> surveyOrder.addFirst(usage.outdated()));
+            chosen.clear();
+            toCheckBeforeSplit.clear();
+            chooseAtMillis = outlook.nowMillis() + RETRY_MILLIS;
+            return false;
+        }
+    }
+
+    private boolean surveyIfDue(Outlook outlook, boolean isShortOfSpace) throws IOException {
+        long unlocatedDeadBytes = presumedLiveBytes - outlook.retainedBytes();
+        long tolerated = isShortOfSpace
+                ? outlook.retainedBytes() / 64
+                : Math.max(parts.config().segmentBytes() / 8, outlook.retainedBytes() / 8);
+        if (unlocatedDeadBytes <= tolerated) {
+            return false;
+        }
+        FileUsage next = surveyOrder.isEmpty() ? null : surveyOrder.getFirst();
+        if (next == null || next.isUpToDate(outlook) && surveyOrder.getLast().isUpToDate(outlook)) {
+            // They must be in the segment that is being written.
+            parts.health().onEngine(() -> log.closeSegmentIfMostlyDead(unlocatedDeadBytes));
+            return false;
+        }
+        surveyOrder.addLast(next);
+        survey(next, outlook);
+        return true;
+    }
+
+    private void survey(FileUsage usage, Outlook outlook) throws IOException {
+        if (!usage.isUpToDate(outlook)) {
+            presumedLiveBytes -= usage.liveBatchBytes();
+            contents.read(usage.file, entries -> usage.survey(entries.filter(parts.liveness()::isLive), outlook));
+            presumedLiveBytes += usage.liveBatchBytes();
+        }
+        if (usage.liveBytes() == 0) {
+            retire(usage);
+        }
+    }
+
+    private boolean stepSplit(Outlook outlook, boolean isShortOfSpace) throws IOException {
+        if (!toCheckBeforeSplit.isEmpty()) {
+            survey(toCheckBeforeSplit.remove(), outlook);
+        } else if (chosen.isEmpty()) {
+            return outlook.nowMillis() >= chooseAtMillis && choose(outlook, isShortOfSpace);
+        } else if (split == null) {
+            split = new Split(parts, contents, List.copyOf(chosen), this::newSortedFile, log.identity());
+        } else if (budgetBytes > 0 || isShortOfSpace) {
+            long copiedBytes = split.step();
+            budgetBytes = Math.max(budgetBytes - copiedBytes, -parts.config().segmentBytes());
+            if (copiedBytes == 0) {
+                finish(split, outlook);
+            }
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private boolean choose(Outlook outlook, boolean isShortOfSpace) {
+        chosen.addAll(policy.choose(settled.values(), outlook, isShortOfSpace, gauge.roomBytes()));
+        chosen.forEach(surveyOrder::remove);
+        toCheckBeforeSplit.addAll(chosen);
+        chooseAtMillis = outlook.nowMillis() + (chosen.isEmpty() ? 1 : 0);
+        return !chosen.isEmpty();
+    }
+
+    private DataFile newSortedFile() {
+        return parts.files().newSortedFile(random.nextInt());
+    }
+
+    private void finish(Split done, Outlook outlook) throws IOException {
+        List<DataFile> outputs = done.publish();
+        split = null;
+        done.inputs().forEach(this::retire);
+        for (DataFile file : outputs) {
+            presumedLiveBytes += admit(file, outlook).liveBatchBytes();
+        }
+    }
+
+    private void retire(FileUsage usage) {
+        DataFile file = usage.file;
+        if (file.isDamaged()) { LOG.error("{} in {} was damaged. Other replicas will restore what it lost. Check the disk.", file, parts.disk()); parts.doubts().suspectHoles(); } parts.files().remove(file);
+        settled.remove(file);
+        surveyOrder.remove(usage);
+        chosen.remove(usage);
+        contents.forget(file);
+        parts.trash().add(file.name(), file.length());
+        parts.trash().add(Contents.nameFor(file), 0);
+        presumedLiveBytes -= usage.liveBatchBytes();
+        retiredBytes += file.length();
+        if (retiredBytes > 2 * Math.max(parts.files().bytes(), parts.config().segmentBytes())) {
+            retiredBytes = 0;
+            parts.index().shedDeadEntries();
+        }
+    }
+}
