@@ -15,7 +15,13 @@ import quire.http.ClusterReport.Journal;
 @Command(
         name = "journal",
         description = "Inspect the replicated journals that partitions share.",
-        subcommands = {JournalCommand.ListAll.class, JournalCommand.Describe.class, JournalCommand.AcceptLoss.class})
+        subcommands = {
+            JournalCommand.ListAll.class,
+            JournalCommand.Describe.class,
+            JournalCommand.AcceptLoss.class,
+            JournalFilesCommands.Dump.class,
+            JournalFilesCommands.Verify.class
+        })
 final class JournalCommand {
     @Command(
             name = "list",

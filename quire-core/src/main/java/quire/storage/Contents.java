@@ -71,8 +71,11 @@ final class Contents {
         }
         EntryList entries = scan(file, file.end());
         try {
-// A table that lacked the damaged batches would hide their loss from a later run.
-if (!file.isDamaged()) { write(file, entries); } } catch (DiskFullException e) {
+            // A table that lacked the damaged batches would hide their loss from a later run.
+            if (!file.isDamaged()) {
+                write(file, entries);
+            }
+        } catch (DiskFullException e) {
             // Finding out what can be deleted must not itself need space.
         }
         return use.apply(entries.sorted());

@@ -20,7 +20,8 @@ final class DataFile {
     private final long address;
     private final int salt;
     private final String name;
-    private volatile long length; private volatile boolean damaged;
+    private volatile long length;
+    private volatile boolean damaged;
 
     /** @param salt random, so that no client can put something in a batch that would pass for a record */
     DataFile(long address, int salt, long length) {
@@ -66,11 +67,15 @@ final class DataFile {
     }
 
     /** A damaged file is split as soon as may be. That leaves holes in the index, which the {@link Audit} reports. */
-void markDamaged() { damaged = true; }
+    void markDamaged() {
+        damaged = true;
+    }
 
-boolean isDamaged() { return damaged; }
+    boolean isDamaged() {
+        return damaged;
+    }
 
-boolean isSorted() {
+    boolean isSorted() {
         return address >= FIRST_SORTED_ADDRESS;
     }
 

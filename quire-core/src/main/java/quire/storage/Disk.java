@@ -10,7 +10,7 @@ import java.util.SortedMap;
  * <p>A power cut may undo any write that no {@link #sync} has followed, and any creation, renaming or deletion that no
  * {@link #syncDirectory} has followed. A missing file is reported by {@link java.nio.file.NoSuchFileException}.
  */
-public interface Disk {
+public interface Disk extends AutoCloseable {
     /** Every file's name and length. */
     SortedMap<String, Long> list() throws IOException;
 
@@ -34,6 +34,7 @@ public interface Disk {
 
     long freeBytes() throws IOException;
 
+    @Override
     void close();
 
     /** Up to {@code length} bytes, ready to be read. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 /** How much of a data file was live when it was last surveyed. Until then, all of it is taken to be. */
 final class FileUsage {
     private static final long NEVER = Long.MIN_VALUE;
+    private static final long REST_MILLIS = 500;
 
     final DataFile file;
     /** When this run of the node first saw the file complete. */
@@ -13,6 +14,7 @@ final class FileUsage {
     private long liveBytes;
     private long liveBatchBytes;
     private long surveyedAtDeaths = NEVER;
+    private long restsUntilMillis = NEVER;
     private long mostlyDeadSinceMillis = Long.MAX_VALUE;
 
     FileUsage(DataFile file, long nowMillis) {
@@ -48,6 +50,11 @@ final class FileUsage {
         return surveyedAtDeaths == outlook.deaths();
     }
 
+    /** Dead bytes may lie where no survey can find them, and then the same few files must not be asked without end. */
+    boolean isWorthSurveying(Outlook outlook) {
+        return !isUpToDate(outlook) && outlook.nowMillis() >= restsUntilMillis;
+    }
+
     FileUsage outdated() {
         surveyedAtDeaths = NEVER;
         return this;
@@ -63,6 +70,7 @@ final class FileUsage {
         liveBytes = bytes;
         liveBatchBytes = batchBytes;
         surveyedAtDeaths = outlook.deaths();
+        restsUntilMillis = outlook.nowMillis() + REST_MILLIS;
         if (liveFraction() <= SplitPolicy.MOSTLY_DEAD) {
             mostlyDeadSinceMillis = Math.min(mostlyDeadSinceMillis, outlook.nowMillis());
         }

@@ -45,7 +45,8 @@ final class IndexRebuild {
     private void index(DataFile file, Outlook outlook) throws IOException {
         Contents.Use<Run> add = entries -> parts.index().add(entries.filter(parts.liveness()::isLive));
         if (!outlook.isClosed(file)) {
-            add.apply(contents.scan(file, Math.min(file.end(), outlook.flushedAddress())).sorted());
+            add.apply(contents.scan(file, Math.min(file.end(), outlook.flushedAddress()))
+                    .sorted());
         } else if (parts.files().holding(file.address()) != null) {
             contents.read(file, add);
         }

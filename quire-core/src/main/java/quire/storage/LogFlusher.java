@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogFlusher {
     /** Flushes larger than this gain less from padding than writing everything twice costs them. */
-private static final int SMALL_FLUSH_BYTES = 16 << 10;
+    private static final int SMALL_FLUSH_BYTES = 16 << 10;
 
-private final Disk disk; private final ByteBuffer zeros;
+    private final Disk disk;
+    private final ByteBuffer zeros;
     private final DataFiles files;
     private final LogCache cache;
     private final Health health;
@@ -27,11 +28,14 @@ private final Disk disk; private final ByteBuffer zeros;
     private volatile long wantedAddress;
     private volatile boolean isOutOfSpace;
     private long flushedAddress;
-    private @Nullable DataFile segment; private long paddedAddress; private long usualFlushBytes;
+    private @Nullable DataFile segment;
+    private long paddedAddress;
+    private long usualFlushBytes;
 
     /** @param onFlushed is given each newly flushed address, on the engine thread */
     LogFlusher(StoreParts parts, LongConsumer onFlushed) {
-        this.disk = parts.disk(); this.zeros = ByteBuffer.allocateDirect(parts.config().segmentBytes() / 64);
+        this.disk = parts.disk();
+        this.zeros = ByteBuffer.allocateDirect(parts.config().segmentBytes() / 64);
         this.files = parts.files();
         this.cache = parts.cache();
         this.health = parts.health();
@@ -92,7 +96,8 @@ private final Disk disk; private final ByteBuffer zeros;
         if (file != segment) {
             disk.create(file.name());
             disk.syncDirectory();
-            segment = file; paddedAddress = 0;
+            segment = file;
+            paddedAddress = 0;
         }
         for (long address = flushedAddress; address < target; ) {
             ByteBuffer part = cache.unflushed(address, target);
@@ -100,13 +105,20 @@ private final Disk disk; private final ByteBuffer zeros;
             address += part.remaining();
         }
         usualFlushBytes += (target - flushedAddress - usualFlushBytes) / 8;
-if (target > paddedAddress &&  usualFlushBytes < SMALL_FLUSH_BYTES) { pad(file, target); }
-disk.sync(file.name()); flushedAddress = target; }
+        if (target > paddedAddress && usualFlushBytes < SMALL_FLUSH_BYTES) {
+            pad(file, target);
+        }
+        disk.sync(file.name());
+        flushedAddress = target;
+    }
 
-/** A flush that overwrites needn't wait for the file system's own journal, as one that grows a file must. */
-private void pad(DataFile file, long from) throws IOException {
- try { disk.write(file.name(), from - file.address(), zeros); paddedAddress = from + zeros.limit(); }
- catch (DiskFullException e) {
- // The records fitted, which is all that matters.
- } }
+    /** A flush that overwrites needn't wait for the file system's own journal, as one that grows a file must. */
+    private void pad(DataFile file, long from) throws IOException {
+        try {
+            disk.write(file.name(), from - file.address(), zeros);
+            paddedAddress = from + zeros.limit();
+        } catch (DiskFullException e) {
+            // The records fitted, which is all that matters.
+        }
+    }
 }

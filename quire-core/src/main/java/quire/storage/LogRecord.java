@@ -56,8 +56,9 @@ record LogRecord(long address, ByteBuffer bytes) {
         DROP,
         /** No body. Follows the last flush before a lull, as proof that the flush finished. */
         MARK,
-/** Committed end (8), end (8). The entries between them follow once more, and replace the old only if all do. */
-REWRITE }
+        /** Committed end (8), end (8). The entries between them follow once more, and replace the old only if all do. */
+        REWRITE
+    }
 
     /** The length that the header at this index claims, or 0 if it can't be a header. */
     static int claimedLength(ByteBuffer buffer, int index) {
@@ -98,9 +99,11 @@ REWRITE }
         header.putInt(0, (int) crc.getValue() ^ seal);
     }
 
-    LogRecord copy() { return new LogRecord(address, ByteBuffer.allocate(length()).put(0, bytes, 0, length())); }
+    LogRecord copy() {
+        return new LogRecord(address, ByteBuffer.allocate(length()).put(0, bytes, 0, length()));
+    }
 
-int length() {
+    int length() {
         return bytes.limit();
     }
 
@@ -136,9 +139,13 @@ int length() {
     }
 
     /** The rest of the body, for CONTROL, TRUNCATE, INSTALL and REWRITE. */
-ByteReader afterCommittedEnd() { ByteReader in = body(); in.int64(); return in; }
+    ByteReader afterCommittedEnd() {
+        ByteReader in = body();
+        in.int64();
+        return in;
+    }
 
-/** For BATCH and CONTROL. */
+    /** For BATCH and CONTROL. */
     Entry entry() {
         if (kind() == Kind.BATCH) {
             var batch = new Payload.Batch(bytes.getLong(17), batchBytes(length() - BATCH_HEADER_BYTES));

@@ -187,19 +187,27 @@ public final class LogStore implements Store {
         long deaths = deathsOfDropped;
         for (StoredReplica replica : replicas.values()) {
             Set<DataFile> segments = segmentsWithUncommitted(replica.tail(), closedAddress);
-if (segments.stream().anyMatch(DataFile::isDamaged)) { replica.rewriteUncommitted(); }
-pinned.addAll(segments);
-retainedBytes += replica.tail().holdings().retainedBytes(); deaths += replica.tail().holdings().deaths();
+            if (segments.stream().anyMatch(DataFile::isDamaged)) {
+                replica.rewriteUncommitted();
+            }
+            pinned.addAll(segments);
+            retainedBytes += replica.tail().holdings().retainedBytes();
+            deaths += replica.tail().holdings().deaths();
         }
         return new Outlook(nowMillis, log.flushedAddress(), closedAddress, pinned, retainedBytes, deaths);
     }
 
     private Set<DataFile> segmentsWithUncommitted(JournalTail tail, long beforeAddress) {
-Set<DataFile> segments = new HashSet<>();
-for (long position = tail.committedEnd(); position < tail.end() && tail.address(position) < beforeAddress; position++) { segments.add(Objects.requireNonNull(parts.files().holding(tail.address(position)))); }
-return segments; }
+        Set<DataFile> segments = new HashSet<>();
+        for (long position = tail.committedEnd();
+                position < tail.end() && tail.address(position) < beforeAddress;
+                position++) {
+            segments.add(Objects.requireNonNull(parts.files().holding(tail.address(position))));
+        }
+        return segments;
+    }
 
-private void shedMemory() {
+    private void shedMemory() {
         long entries = 0;
         for (StoredReplica replica : replicas.values()) {
             entries += replica.tail().holdings().memtable().size();

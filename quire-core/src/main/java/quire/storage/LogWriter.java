@@ -170,7 +170,10 @@ final class LogWriter {
 
     /** Marks the end of a burst. Without that, damage to the last flushed records would pass for a torn write. */
     void tick() {
-        flusher.resume(); if (segment != null && segment.isDamaged()) { closeSegment(); }
+        flusher.resume();
+        if (segment != null && segment.isDamaged()) {
+            closeSegment();
+        }
         if (endAtLastTick == endAddress() && flushedAddress == endAddress() && markedAddress < endAddress()) {
             append(Kind.MARK, 0, NO_BODY);
             markedAddress = endAddress();

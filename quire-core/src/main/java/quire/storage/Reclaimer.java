@@ -110,7 +110,8 @@ final class Reclaimer {
             return false;
         }
         FileUsage next = surveyOrder.isEmpty() ? null : surveyOrder.getFirst();
-        if (next == null || next.isUpToDate(outlook) && surveyOrder.getLast().isUpToDate(outlook)) {
+        if (next == null
+                || !next.isWorthSurveying(outlook) && !surveyOrder.getLast().isWorthSurveying(outlook)) {
             // They must be in the segment that is being written.
             parts.health().onEngine(() -> log.closeSegmentIfMostlyDead(unlocatedDeadBytes));
             return false;
@@ -173,7 +174,14 @@ final class Reclaimer {
 
     private void retire(FileUsage usage) {
         DataFile file = usage.file;
-        if (file.isDamaged()) { LOG.error("{} in {} was damaged. Other replicas will restore what it lost. Check the disk.", file, parts.disk()); parts.doubts().suspectHoles(); } parts.files().remove(file);
+        if (file.isDamaged()) {
+            LOG.error(
+                    "{} in {} was damaged. Other replicas will restore what it lost. Check the disk.",
+                    file,
+                    parts.disk());
+            parts.doubts().suspectHoles();
+        }
+        parts.files().remove(file);
         settled.remove(file);
         surveyOrder.remove(usage);
         chosen.remove(usage);

@@ -32,9 +32,13 @@ final class RecordReader {
             ByteBuffer bytes = file == null ? ByteBuffer.allocate(0) : fetch(file, address, length);
             for (IndexEntry entry : entries.subList(from, to)) {
                 int index = (int) (entry.address() - address);
-                LogRecord record = file == null || index + entry.recordBytes() > bytes.limit() ? null : LogRecord.verified(file, entry.address(), bytes.slice(index, entry.recordBytes()));
-if (record == null && file != null) { file.markDamaged(); }
-records.add(record);
+                LogRecord record = file == null || index + entry.recordBytes() > bytes.limit()
+                        ? null
+                        : LogRecord.verified(file, entry.address(), bytes.slice(index, entry.recordBytes()));
+                if (record == null && file != null) {
+                    file.markDamaged();
+                }
+                records.add(record);
             }
         }
         return records;

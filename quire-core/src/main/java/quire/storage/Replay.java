@@ -1,7 +1,7 @@
 package quire.storage;
 
-import java.util.ArrayList;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +18,10 @@ final class Replay {
     private final Map<Integer, Long> lostFrom = new TreeMap<>();
 
     /** A REWRITE, and those of its entries that have followed so far. */
-private record Rewrite(int key, long address, long count, List<LogRecord> entries) {}
+    private record Rewrite(int key, long address, long count, List<LogRecord> entries) {}
 
-private Identity identity; private @Nullable Rewrite rewrite;
+    private Identity identity;
+    private @Nullable Rewrite rewrite;
 
     Replay(Disk disk, Checkpoint checkpoint, DataFiles files) throws IOException {
         identity = checkpoint.identity();
@@ -63,7 +64,9 @@ private Identity identity; private @Nullable Rewrite rewrite;
 
     /** @param endAddress beyond every record on the disk */
     Collection<JournalTail> finish(long endAddress) {
-if (rewrite != null && byKey.get(rewrite.key) instanceof JournalTail unfinished) { unfinished.holdings().addTruncation(new Holdings.Truncation(rewrite.address, endAddress)); }
+        if (rewrite != null && byKey.get(rewrite.key) instanceof JournalTail unfinished) {
+            unfinished.holdings().addTruncation(new Holdings.Truncation(rewrite.address, endAddress));
+        }
         lostFrom.forEach((key, address) -> {
             JournalTail tail = byKey.get(key);
             if (tail != null) {
@@ -99,20 +102,32 @@ if (rewrite != null && byKey.get(rewrite.key) instanceof JournalTail unfinished)
             tail.commitNext();
         }
         switch (record.kind()) {
-case TRUNCATE -> tail.truncate(record.afterCommittedEnd().int64(), record.address());
-case INSTALL -> { ByteReader body = record.afterCommittedEnd(); int transfer = body.int32(); tail.install(JournalState.decode(body.bytes()), transfer, record.address()); }
-case REWRITE -> { long count = record.afterCommittedEnd().int64() - record.committedEnd(); rewrite = new Rewrite(record.replica(), record.address(), count, new ArrayList<>()); }
-default -> addOrRewrite(tail, record);
-} }
+            case TRUNCATE -> tail.truncate(record.afterCommittedEnd().int64(), record.address());
+            case INSTALL -> {
+                ByteReader body = record.afterCommittedEnd();
+                int transfer = body.int32();
+                tail.install(JournalState.decode(body.bytes()), transfer, record.address());
+            }
+            case REWRITE -> {
+                long count = record.afterCommittedEnd().int64() - record.committedEnd();
+                rewrite = new Rewrite(record.replica(), record.address(), count, new ArrayList<>());
+            }
+            default -> addOrRewrite(tail, record);
+        }
+    }
 
-private void addOrRewrite(JournalTail tail, LogRecord record) {
- if (rewrite == null) { add(tail, record); return; }
- rewrite.entries.add(record.copy());
- if (rewrite.entries.size() == rewrite.count) {
-  tail.truncate(tail.committedEnd(), rewrite.address);
-  rewrite.entries.forEach(entry -> add(tail, entry));
-  rewrite = null;
- } }
+    private void addOrRewrite(JournalTail tail, LogRecord record) {
+        if (rewrite == null) {
+            add(tail, record);
+            return;
+        }
+        rewrite.entries.add(record.copy());
+        if (rewrite.entries.size() == rewrite.count) {
+            tail.truncate(tail.committedEnd(), rewrite.address);
+            rewrite.entries.forEach(entry -> add(tail, entry));
+            rewrite = null;
+        }
+    }
 
     private static void add(JournalTail tail, LogRecord record) {
         Entry entry = record.entry();

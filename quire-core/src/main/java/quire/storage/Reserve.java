@@ -93,7 +93,7 @@ final class Reserve implements Disk {
     }
 
     /** Returns false if it has no more than it should keep. */
-synchronized boolean giveUpPiece(int keep) throws IOException {
+    synchronized boolean giveUpPiece(int keep) throws IOException {
         if (pieces <= keep) {
             return false;
         }

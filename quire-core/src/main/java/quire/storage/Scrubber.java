@@ -3,7 +3,6 @@ package quire.storage;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +14,11 @@ final class Scrubber {
 
     private static final int MIN_STEP_BYTES = 16 << 10;
 
-private final StoreParts parts; private final int stepBytes;
-    
+    private final StoreParts parts;
+    private final int stepBytes;
+
     private final RunReader runReader;
-    
+
     private final Deque<DataFile> files = new ArrayDeque<>();
     private final Deque<Run> runs = new ArrayDeque<>();
     private long address;
@@ -26,9 +26,10 @@ private final StoreParts parts; private final int stepBytes;
     private long nextStepMillis = Long.MIN_VALUE;
     private long nextPassMillis = Long.MIN_VALUE;
 
-Scrubber(StoreParts parts) {
-        this.parts = parts; this.stepBytes = Math.max(MIN_STEP_BYTES, parts.config().stepBytes());
-        
+    Scrubber(StoreParts parts) {
+        this.parts = parts;
+        this.stepBytes = Math.max(MIN_STEP_BYTES, parts.config().stepBytes());
+
         this.runReader = new RunReader(parts.disk(), parts.health(), 0);
     }
 

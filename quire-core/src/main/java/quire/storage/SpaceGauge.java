@@ -69,6 +69,9 @@ final class SpaceGauge {
         long wanted = Math.clamp(
                 parts.files().bytes() / 8 / parts.config().reservePieceBytes(), Reserve.MIN_PIECES, Reserve.MAX_PIECES);
         if (hasRoomToSpare && reserve.pieces() < wanted) {
-            hasRoomToSpare = reserve.addPiece(); } else if (hasRoomToSpare && reserve.pieces() > wanted * 3 / 2) { reserve.giveUpPiece(0); }
+            hasRoomToSpare = reserve.addPiece();
+        } else if (hasRoomToSpare && reserve.pieces() > wanted * 3 / 2) {
+            reserve.giveUpPiece(0);
+        }
     }
 }

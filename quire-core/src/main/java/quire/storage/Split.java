@@ -27,7 +27,6 @@ final class Split {
     private final Map<DataFile, Run> finished = new LinkedHashMap<>();
     private @Nullable SortedFileWriter output;
     private @Nullable IndexEntry lastCopied;
-    
 
     Split(StoreParts parts, Contents contents, List<FileUsage> inputs, Supplier<DataFile> newFile, Identity identity)
             throws IOException {
@@ -104,7 +103,7 @@ final class Split {
             contents.put(file, table);
             parts.health().indexBytes.add(table.length());
         });
-        
+
         return begun;
     }
 

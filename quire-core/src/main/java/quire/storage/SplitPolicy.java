@@ -35,9 +35,12 @@ final class SplitPolicy {
     List<FileUsage> choose(Collection<FileUsage> settled, Outlook outlook, boolean isShortOfSpace, long roomBytes) {
         long segment = config.segmentBytes();
         long limit = Math.min(roomBytes, segment);
-        List<FileUsage> damaged = fitting(settled.stream().filter(usage -> usage.file.isDamaged()).toList(), Math.min(roomBytes, 4 * segment));
-if (!damaged.isEmpty()) { return damaged; }
-long deadBytes = settled.stream().mapToLong(FileUsage::deadBytes).sum();
+        List<FileUsage> damaged = fitting(
+                settled.stream().filter(usage -> usage.file.isDamaged()).toList(), Math.min(roomBytes, 4 * segment));
+        if (!damaged.isEmpty()) {
+            return damaged;
+        }
+        long deadBytes = settled.stream().mapToLong(FileUsage::deadBytes).sum();
         boolean isPressed = isShortOfSpace || deadBytes > outlook.retainedBytes() / 5 + 12 * segment;
         boolean hasWaited =
                 settled.stream().anyMatch(usage -> usage.mostlyDeadSinceMillis() <= outlook.nowMillis() - DYING_MILLIS);

@@ -20,10 +20,18 @@ public final class StoreInspector {
      *
      * @param journal -1 if it belongs to none, or to a replica that was dropped
      */
-    public record Item(String file, long position, int bytes, String kind, int journal, String detail) {}
+    public record Item(String file, long position, int bytes, String kind, int journal, String detail) {
+        @Override
+        public String toString() {
+            return "%s:%d+%d %s %s%s"
+                    .formatted(file, position, bytes, kind, journal < 0 ? "" : "journal=" + journal + " ", detail)
+                    .strip();
+        }
+    }
 
     /** @param problems empty if all is sound; a torn write at the end of the log is no problem */
-    public record Verdict(int nodeId, long clusterId, List<Journal> journals, long checkedBytes, List<String> problems) {}
+    public record Verdict(
+            int nodeId, long clusterId, List<Journal> journals, long checkedBytes, List<String> problems) {}
 
     private final Disk disk;
     private final Recovery recovery;

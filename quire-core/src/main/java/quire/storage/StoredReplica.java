@@ -1,11 +1,11 @@
 package quire.storage;
 
-import java.util.stream.LongStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quire.model.ByteWriter;
 import quire.model.CommittedBatch;
@@ -167,14 +167,15 @@ final class StoredReplica implements Replica {
     }
 
     /** Writes the uncommitted entries again, so that the damaged segment that held some of them can be split. */
-void rewriteUncommitted() {
- List<Entry> entries = LongStream.range(committedEnd(), end()).mapToObj(this::entry).toList();
- byte[] body = startBody().int64(end()).toArray();
- tail.truncate(committedEnd(), log.append(Kind.REWRITE, holdings.key(), body));
- entries.forEach(this::append);
-}
+    void rewriteUncommitted() {
+        List<Entry> entries =
+                LongStream.range(committedEnd(), end()).mapToObj(this::entry).toList();
+        byte[] body = startBody().int64(end()).toArray();
+        tail.truncate(committedEnd(), log.append(Kind.REWRITE, holdings.key(), body));
+        entries.forEach(this::append);
+    }
 
-/** Takes note of the log's latest flush. Returns whether {@link #flushedEnd} rose. */
+    /** Takes note of the log's latest flush. Returns whether {@link #flushedEnd} rose. */
     boolean noteFlush() {
         long before = flushedEnd;
         if (installAddress < log.flushedAddress()) {

@@ -1,12 +1,11 @@
 package quire.storage;
 
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -30,71 +29,96 @@ class CrashTest {
         }
     }
 
-private interface Scene { void play(Workload workload) throws IOException; }
+    private interface Scene {
+        void play(Workload workload) throws IOException;
+    }
 
-/** Plays the scene again and again, and the disk dies one operation later each time. Returns the run that finished. */
-private static Workload crashAtEveryStep(Scene setting, Scene scene) throws IOException {
- for (int allowedChanges = 0; ; allowedChanges++) {
-  Workload workload = new Workload(7);
-  setting.play(workload);
-  workload.disk().failAfter(allowedChanges);
-  scene.play(workload);
-  if (workload.running().failures.isEmpty()) { assertThat(allowedChanges).isGreaterThan(5); return workload; }
-  SimulatedDisk dead = workload.disk();
-  workload.reopen(dead.afterPowerCut(new SplittableRandom(allowedChanges)), true);
-  workload.checkEverything();
-  workload.settle();
-  workload.crashAndCheck();
- }
-}
+    /** Plays the scene again and again, and the disk dies one operation later each time. Returns the run that finished. */
+    private static Workload crashAtEveryStep(Scene setting, Scene scene) throws IOException {
+        for (int allowedChanges = 0; ; allowedChanges++) {
+            Workload workload = new Workload(7);
+            setting.play(workload);
+            workload.disk().failAfter(allowedChanges);
+            scene.play(workload);
+            if (workload.running().failures.isEmpty()) {
+                assertThat(allowedChanges).isGreaterThan(5);
+                return workload;
+            }
+            SimulatedDisk dead = workload.disk();
+            workload.reopen(dead.afterPowerCut(new SplittableRandom(allowedChanges)), true);
+            workload.checkEverything();
+            workload.settle();
+            workload.crashAndCheck();
+        }
+    }
 
-@Test
-void aCheckpointMayBeCutShortAnywhere() throws IOException {
- Workload finished = crashAtEveryStep(workload -> workload.run(150), Workload::settle);
- assertThat(new Recovery(finished.disk(), 1).replayedBytes()).isZero();
-}
+    @Test
+    void aCheckpointMayBeCutShortAnywhere() throws IOException {
+        Workload finished = crashAtEveryStep(workload -> workload.run(150), Workload::settle);
+        assertThat(new Recovery(finished.disk(), 1).replayedBytes()).isZero();
+    }
 
-@Test
-void aSplitMayBeCutShortAnywhere() throws IOException {
- Workload finished = crashAtEveryStep(
-   workload -> {
-     for (int i = 0; i < 60; i++) { workload.journals.getFirst().produce(i % 6 == 0 ? 1 + i % 4 : 0, 440); }
-     workload.running().runFor(500);
-     assertThat(workload.files(".sorted")).isEmpty();
-   },
-   workload -> { workload.journals.getFirst().expire(0, 0); workload.settle(); });
- assertThat(finished.files(".sorted")).isNotEmpty();
-}
+    @Test
+    void aSplitMayBeCutShortAnywhere() throws IOException {
+        Workload finished = crashAtEveryStep(
+                workload -> {
+                    for (int i = 0; i < 60; i++) {
+                        workload.journals.getFirst().produce(i % 6 == 0 ? 1 + i % 4 : 0, 440);
+                    }
+                    workload.running().runFor(500);
+                    assertThat(workload.files(".sorted")).isEmpty();
+                },
+                workload -> {
+                    workload.journals.getFirst().expire(0, 0);
+                    workload.settle();
+                });
+        assertThat(finished.files(".sorted")).isNotEmpty();
+    }
 
-@Test
-void aTransferMayBeCutShortAnywhereAndLeavesTheOldReplicaOrTheNew() throws IOException {
- crashAtEveryStep(workload -> workload.run(100), workload -> {
-   workload.journals.getFirst().transfer(80, true, () -> workload.running().runFor(100));
-   workload.settle(); });
-}
+    @Test
+    void aTransferMayBeCutShortAnywhereAndLeavesTheOldReplicaOrTheNew() throws IOException {
+        crashAtEveryStep(workload -> workload.run(100), workload -> {
+            workload.journals
+                    .getFirst()
+                    .transfer(80, true, () -> workload.running().runFor(100));
+            workload.settle();
+        });
+    }
 
-@Test
-void movingUncommittedEntriesToAFreshSegmentMayBeCutShortAnywhere() throws IOException {
- crashAtEveryStep(workload -> {
-   ModelledJournal journal = workload.journals.getFirst();
-   for (int i = 0; i < 40; i++) { journal.append(journal.history().batch(i % 3, 440, workload.random)); }
-   workload.settle();
- }, workload -> { ((StoredReplica) workload.journals.getFirst().replica()).rewriteUncommitted(); workload.settle(); });
-}
+    @Test
+    void movingUncommittedEntriesToAFreshSegmentMayBeCutShortAnywhere() throws IOException {
+        crashAtEveryStep(
+                workload -> {
+                    ModelledJournal journal = workload.journals.getFirst();
+                    for (int i = 0; i < 40; i++) {
+                        journal.append(journal.history().batch(i % 3, 440, workload.random));
+                    }
+                    workload.settle();
+                },
+                workload -> {
+                    ((StoredReplica) workload.journals.getFirst().replica()).rewriteUncommitted();
+                    workload.settle();
+                });
+    }
 
-@Test void recoveryItselfMayBeCutShortAnywhere() throws IOException {
- for (int allowedChanges = 0; allowedChanges < 25; allowedChanges++) {
-  Workload workload = new Workload(allowedChanges);
-  workload.run(300);
-  long diskId = workload.store().diskId();
-  SimulatedDisk disk = workload.disk().copy();
-  disk.failAfter(allowedChanges);
-  try { new RunningStore(disk, StoreConfig.tiny(1), workload.random).drain(); } catch (IOException cutShort) { assertThat(cutShort).hasMessage("Input/output error"); }
+    @Test
+    void recoveryItselfMayBeCutShortAnywhere() throws IOException {
+        for (int allowedChanges = 0; allowedChanges < 25; allowedChanges++) {
+            Workload workload = new Workload(allowedChanges);
+            workload.run(300);
+            long diskId = workload.store().diskId();
+            SimulatedDisk disk = workload.disk().copy();
+            disk.failAfter(allowedChanges);
+            try {
+                new RunningStore(disk, StoreConfig.tiny(1), workload.random).drain();
+            } catch (IOException cutShort) {
+                assertThat(cutShort).hasMessage("Input/output error");
+            }
 
-  workload.reopen(disk.afterPowerCut(workload.random), true);
+            workload.reopen(disk.afterPowerCut(workload.random), true);
 
-  assertThat(workload.store().diskId()).isEqualTo(diskId);
-  workload.checkEverything();
- }
-}
+            assertThat(workload.store().diskId()).isEqualTo(diskId);
+            workload.checkEverything();
+        }
+    }
 }

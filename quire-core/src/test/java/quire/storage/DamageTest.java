@@ -58,7 +58,8 @@ class DamageTest {
 
     private void produce(int batches) {
         for (int i = 0; i < batches; i++) {
-            journal.produce(i % 3, 440); workload.running().drain();
+            journal.produce(i % 3, 440);
+            workload.running().drain();
         }
         workload.running().runFor(6_000);
         journal.notePromises();

@@ -104,7 +104,8 @@ class RealDiskTest {
             List<CommittedBatch> batches = replica.read(new OffsetRange(id, offset, next), 4000);
             if (offset >= replica.state().startOffset(id)) {
                 byte[] first = batches.getFirst().bytes();
-                assertThat(offset).isBetween(Batches.baseOffset(first), batches.getFirst().endOffset() - 1);
+                assertThat(offset)
+                        .isBetween(Batches.baseOffset(first), batches.getFirst().endOffset() - 1);
                 assertEquals(Batches.baseOffset(first), found == null ? -1 : found.baseOffset());
                 assertEquals(ByteBuffer.wrap(first), fresh == null ? ByteBuffer.wrap(first) : fresh);
             }

@@ -92,7 +92,8 @@ public final class StoreBenchmark {
     private long tick(long tick, int retentionSeconds) {
         store.tick(100 * tick);
         if (tick % 10 == 0) {
-            secondsPast.add(store.journals().stream().map(this::trimOfEverythingHot).toList());
+            secondsPast.add(
+                    store.journals().stream().map(this::trimOfEverythingHot).toList());
             if (secondsPast.size() > retentionSeconds) {
                 List<Payload.Trims> trims = secondsPast.remove();
                 store.journals().forEach(journal -> commit(store.replica(journal), trims.get(journal)));

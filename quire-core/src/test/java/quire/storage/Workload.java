@@ -1,6 +1,5 @@
 package quire.storage;
 
-import quire.partition.Partition;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import quire.model.OffsetRange;
+import quire.partition.Partition;
 
 /** A tiny store with a few modelled journals, and random things to do to them. The same seed does the same. */
 final class Workload {
@@ -108,30 +108,41 @@ final class Workload {
         }
     }
 
-/** Plays the other replicas: mends whatever the store reports, until it has nothing more to say. */
-void mendReportedDamage() {
- for (int round = 0; round < 3; round++) {
-  settle();
-  List<RunningStore.Damage> reported = List.copyOf(running.damage);
-  running.damage.clear();
-  reported.forEach(damage -> journals.get(damage.journal()).mend(damage.range()));
- }
-}
+    /** Plays the other replicas: mends whatever the store reports, until it has nothing more to say. */
+    void mendReportedDamage() {
+        for (int round = 0; round < 3; round++) {
+            settle();
+            List<RunningStore.Damage> reported = List.copyOf(running.damage);
+            running.damage.clear();
+            reported.forEach(damage -> journals.get(damage.journal()).mend(damage.range()));
+        }
+    }
 
-/** A hot partition that keeps little and twenty sparse ones that keep everything, in one journal. */
-void produceMix(int batches) {
- ModelledJournal journal = journals.getFirst();
- for (int i = 1; i <= batches && running.failures.isEmpty(); i++) {
-   journal.produce(i % 25 == 0 ? 1 + random.nextInt(20) : 0, 440);
-   if (i % 20 == 0) { journal.expire(0, 100); }
-   if (i % 4 == 0) { running.runFor(100); journal.notePromises(); }
- }
-}
+    /** A hot partition that keeps little and twenty sparse ones that keep everything, in one journal. */
+    void produceMix(int batches) {
+        ModelledJournal journal = journals.getFirst();
+        for (int i = 1; i <= batches && running.failures.isEmpty(); i++) {
+            journal.produce(i % 25 == 0 ? 1 + random.nextInt(20) : 0, 440);
+            if (i % 20 == 0) {
+                journal.expire(0, 100);
+            }
+            if (i % 4 == 0) {
+                running.runFor(100);
+                journal.notePromises();
+            }
+        }
+    }
 
-long retainedBytes() {
- return journals.stream().flatMap(journal -> journal.replica().state().partitions().stream()).mapToLong(Partition::retainedBytes).sum();
-}
+    long retainedBytes() {
+        return journals.stream()
+                .flatMap(journal -> journal.replica().state().partitions().stream())
+                .mapToLong(Partition::retainedBytes)
+                .sum();
+    }
 
-List<String> files(String suffix) { return disk().list().keySet().stream().filter(name -> name.endsWith(suffix)).toList(); }
-
+    List<String> files(String suffix) {
+        return disk().list().keySet().stream()
+                .filter(name -> name.endsWith(suffix))
+                .toList();
+    }
 }

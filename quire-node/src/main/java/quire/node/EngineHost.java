@@ -53,11 +53,13 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.readers = threads("reader", READER_THREADS);
         this.maintenance = threads("maintenance", 1);
         long heapBytes = Runtime.getRuntime().maxMemory();
+        long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
         var random = new SecureRandom();
         var storeThreads = new StoreThreads(engineThread, threads("flusher", 1), threads("storage", 1));
         this.store = LogStore.open(
                 FileDisk.at(config.data().resolve("store")),
-                StoreConfig.sizedFor(config.id(), heapBytes),
+                StoreConfig.sizedFor(config.id(), heapBytes)
+                        .withMaxBytes(maxDiskBytes == 0 ? Long.MAX_VALUE : maxDiskBytes),
                 storeThreads,
                 random);
         Member self = new Member(config.id(), random.nextLong(), store.diskId());

@@ -88,6 +88,14 @@ public final class Settings {
                     64 << 20,
                     "How much this node may have appended but not yet committed. A quiet tenant's write waits behind this much at most; raise it where nodes are far apart."));
 
+    public static final Setting<Long> DISK_MAX_BYTES = define(
+            Setting.number(
+                    "disk.max.bytes",
+                    0,
+                    0,
+                    Long.MAX_VALUE,
+                    "The most that this node's journals may take of its disk; 0 allows all of it. Writes are refused, retriably, an eighth short of it, but by 16 MiB at least and 256 MiB at most."));
+
     public static final Settings DEFAULTS = new Settings(Map.of());
 
     private final Map<Setting<?>, Object> values;
