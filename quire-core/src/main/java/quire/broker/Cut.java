@@ -26,6 +26,7 @@ record Cut(long offset, long timeMillis, long bytesBefore, Payload.Trim everythi
                 everything.partitionId(),
                 Math.max(offset, first.baseOffset()),
                 first.bytesBefore(),
-                first.timeMillis());
+                first.timeMillis(),
+ bytesBefore > 0 ? everything.bytesBefore() : 0);
     }
 }

@@ -43,12 +43,15 @@ final class HostedJournal {
         this.node = node;
         this.row = row;
         this.replica = node.store().replica(row.id());
-        long lastStamp = replica.end() > replica.committedEnd()
-                ? replica.entry(replica.end() - 1).timeMillis()
-                : replica.state().timeMillis();
-        this.clock = new JournalClock(() -> node.host().elapsedNanos() / 1_000_000, lastStamp);
+        this.clock = new JournalClock(() -> node.host().elapsedNanos() / 1_000_000, lastStampMillis());
         this.retention = new Retention(replica, clock, node);
         this.repairs = new RangePuller(this, node);
+    }
+
+    private long lastStampMillis() {
+        return replica.end() > replica.committedEnd()
+                ? replica.entry(replica.end() - 1).timeMillis()
+                : replica.state().timeMillis();
     }
 
     int id() {
@@ -78,6 +81,7 @@ final class HostedJournal {
 
     void takeRole() {
         if (row.isLedBy(node.self())) {
+            clock.raiseTo(lastStampMillis());
             leadership = new Leadership(this, clock, node);
             stepAsideIfOffDuty(leadership);
         } else if (row.hasLeader() && row.leader() != node.self().node()) {
@@ -213,7 +217,7 @@ final class HostedJournal {
 
     void install(JournalState state) {
         replica.install(state);
-        clock.observe(state.timeMillis());
+        clock.set(state.timeMillis());
         retention = new Retention(replica, clock, node);
     }
 

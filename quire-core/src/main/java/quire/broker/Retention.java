@@ -67,7 +67,8 @@ final class Retention {
         long number = Topic.numberOf(partition.id());
         Topic topic = node.cluster().catalog().topic(number);
         if (topic == null) {
-            return node.cluster().catalog().isDeleted(number) ? 0 : NEVER;
+            // A follower may get a topic's batches before the metadata that tells of the topic.
+            return node.cluster().catalog().isDeleted(number) ? 0 : clock.nowMillis() + RECHECK_MILLIS;
         }
         if (partition.isEmpty()) {
             return NEVER;

@@ -19,7 +19,7 @@ final class Administration {
     Administration(ClusterState state, Draft draft, Elections elections, ControllerConfig config) {
         this.draft = draft;
         this.elections = elections;
-        this.catalog = new CatalogEditor(state.catalog(), draft, config.journals());
+        this.catalog = new CatalogEditor(state.catalog(), draft, config);
         this.nextProducerId = state.nextProducerId();
     }
 

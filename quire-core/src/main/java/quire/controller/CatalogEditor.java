@@ -21,7 +21,6 @@ import quire.model.Topic;
 
 /** Decides the catalog's changes for one commit, and finds new partitions their journals. */
 final class CatalogEditor {
-    private static final int JOURNALS_PER_NODE = 10;
     private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
     private static final int MAX_TOPIC_PARTITIONS = 200_000;
 
@@ -29,7 +28,7 @@ final class CatalogEditor {
 
     private final Catalog catalog;
     private final Draft draft;
-    private final int leastJournals;
+    private final ControllerConfig config;
     private final Map<String, Topic> created = new HashMap<>();
     private final Map<Long, Optional<Topic>> edited = new HashMap<>();
     private final PriorityQueue<Home> homes =
@@ -38,10 +37,10 @@ final class CatalogEditor {
     private long nextTopicNumber;
     private long partitionCount;
 
-    CatalogEditor(Catalog catalog, Draft draft, int leastJournals) {
+    CatalogEditor(Catalog catalog, Draft draft, ControllerConfig config) {
         this.catalog = catalog;
         this.draft = draft;
-        this.leastJournals = leastJournals;
+        this.config = config;
         this.nextTopicNumber = catalog.nextTopicNumber();
         this.partitionCount = catalog.partitionCount();
         draft.journals().forEach(row -> homes.add(new Home(row.id(), catalog.partitionsIn(row.id()))));
@@ -144,7 +143,7 @@ final class CatalogEditor {
     private void addJournalIfDue(List<NodeInfo> workers) {
         int count = draft.topology().journals().size();
         if (workers.size() >= JournalRow.COPIES
-                && count < Math.max(leastJournals, JOURNALS_PER_NODE * workers.size())) {
+                && count < config.journalsWanted(workers.size())) {
             if (placement == null) {
                 placement = new Placement(draft.topology());
             }

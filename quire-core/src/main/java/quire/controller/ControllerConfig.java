@@ -2,7 +2,18 @@ package quire.controller;
 
 /**
  * @param journals the least number of journals to spread partitions over, however few the nodes
+ * @param journalsPerNode how many journals each node should lead, once there are partitions enough
  * @param silenceMillis how long a node may be silent before its journals are moved
  * @param graceMillis how long a node may be gone before its replicas are rebuilt elsewhere
  */
-public record ControllerConfig(int journals, long silenceMillis, long graceMillis) {}
+public record ControllerConfig(int journals, int journalsPerNode, long silenceMillis, long graceMillis) {
+    private static final int JOURNALS_PER_NODE = 10;
+
+    public ControllerConfig(int journals, long silenceMillis, long graceMillis) {
+        this(journals, JOURNALS_PER_NODE, silenceMillis, graceMillis);
+    }
+
+    int journalsWanted(int nodes) {
+        return Math.max(journals, journalsPerNode * nodes);
+    }
+}

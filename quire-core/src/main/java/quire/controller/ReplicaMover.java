@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.model.Topology;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,
@@ -48,14 +50,25 @@ final class ReplicaMover {
     private boolean conclude(JournalRow row, Draft draft, List<Yield> yields) {
         int newcomer = row.replicas().getLast();
         List<Integer> inSync = draft.topology().inSyncNodes(row);
+        if (mustLeave(draft.topology().node(newcomer)) && drop(newcomer, row, draft)) {
+            return true;
+        }
         if (!inSync.contains(newcomer)) {
-            return mustLeave(draft.topology().node(newcomer)) && drop(newcomer, row, draft);
+            return false;
         }
         if (row.leader() == row.leaving()) {
-            yields.add(new Yield(row.id(), row.epoch(), newcomer));
+            // One that takes no work would only hand the journal straight back.
+            Stream.concat(Stream.of(newcomer), inSync.stream())
+                    .filter(id -> id != row.leader() && (takesWork(id, draft) || !takesWork(row.leader(), draft)))
+                    .findFirst()
+                    .ifPresent(successor -> yields.add(new Yield(row.id(), row.epoch(), successor)));
             return false;
         }
         return drop(row.leaving(), row, draft);
+    }
+
+    private static boolean takesWork(int id, Draft draft) {
+        return draft.topology().node(id) instanceof NodeInfo node && node.takesWork();
     }
 
     private static boolean drop(int node, JournalRow row, Draft draft) {
@@ -65,9 +78,8 @@ final class ReplicaMover {
                 || members.stream().filter(draft.topology()::isRunning).count() < JournalRow.MIN_COPIES) {
             return false;
         }
-        draft.put(row.withReplicas(
-                        row.replicas().stream()
-                                .filter(replica -> replica != node)
+        // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
+draft.put(row.withLeader(row.leader()).withReplicas(row.replicas().stream().filter(replica -> replica != node)
                                 .toList(),
                         JournalRow.NOBODY)
                 .withInSync(members));
@@ -86,38 +98,48 @@ final class ReplicaMover {
             if (row.leaving() != JournalRow.NOBODY || !row.hasLeader()) {
                 continue;
             }
-            NodeInfo source = Collections.max(
-                    row.replicas().stream().map(draft.topology()::node).toList(),
-                    Comparator.comparing(this::mustLeave)
-                            .thenComparingInt(node -> placement.replicasOn(node.id()))
-                            .thenComparing(node -> node.id() != row.leader()));
-            boolean healthy = draft.topology().inSyncNodes(row).size() == JournalRow.COPIES;
-            if (!mustLeave(source) && (!healthy || placement.replicasOn(source.id()) < fewest + 2)) {
-                continue;
+            for (NodeInfo source : sources(row, draft.topology(), placement, fewest)) {
+                Optional<NodeInfo> target = target(row, source, trusted, placement)
+                        .filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
+                if (target.isPresent()) {
+                    List<Integer> replicas = new ArrayList<>(row.replicas());
+                    replicas.add(target.get().id());
+                    JournalRow moving = row.withReplicas(replicas, source.id());
+                    placement.replace(row, moving);
+                    arriving.addTo(target.get().id(), 1);
+                    draft.put(moving);
+                    break;
+                }
             }
-            List<Integer> staying =
-                    row.replicas().stream().filter(node -> node != source.id()).toList();
-            placement
-                    .bestBeside(
-                            staying,
-                            trusted.stream()
-                                    .filter(node -> node.id() != source.id())
-                                    .toList())
-                    .filter(target -> arriving.get(target.id()) < MOVES_PER_NODE)
-                    .filter(target -> mustLeave(source)
-                            || (placement.replicasOn(source.id()) >= placement.replicasOn(target.id()) + 2
-                                    && placement.sharingRack(target, staying)
-                                            <= placement.sharingRack(source, staying)))
-                    .ifPresent(target -> {
-                        JournalRow moving = row.withReplicas(
-                                Stream.concat(row.replicas().stream(), Stream.of(target.id()))
-                                        .toList(),
-                                source.id());
-                        placement.replace(row, moving);
-                        arriving.addTo(target.id(), 1);
-                        draft.put(moving);
-                    });
         }
+    }
+
+    /** The replicas worth moving, most first. Racks may leave the first nowhere to go, and yet allow the second. */
+    private List<NodeInfo> sources(JournalRow row, Topology topology, Placement placement, int fewest) {
+        List<NodeInfo> holders = row.replicas().stream().map(topology::node).toList();
+        if (holders.stream().anyMatch(this::mustLeave)) {
+            // One that is down first, since it leaves the journal a copy short.
+            return holders.stream()
+                    .filter(this::mustLeave)
+                    .sorted(Comparator.comparing(NodeInfo::isRunning))
+                    .toList();
+        }
+        boolean healthy = topology.inSyncNodes(row).size() == JournalRow.COPIES;
+        return holders.stream()
+                .filter(node -> healthy && placement.replicasOn(node.id()) >= fewest + 2)
+                .sorted(Comparator.comparingInt((NodeInfo node) -> -placement.replicasOn(node.id()))
+                        .thenComparing(node -> node.id() == row.leader()))
+                .toList();
+    }
+
+    private Optional<NodeInfo> target(JournalRow row, NodeInfo source, List<NodeInfo> trusted, Placement placement) {
+        List<Integer> staying =
+                row.replicas().stream().filter(node -> node != source.id()).toList();
+        return placement
+                .bestBeside(staying, trusted.stream().filter(node -> node.id() != source.id()).toList())
+                .filter(target -> mustLeave(source)
+                        || (placement.replicasOn(source.id()) >= placement.replicasOn(target.id()) + 2
+                                && placement.sharingRack(target, staying) <= placement.sharingRack(source, staying)));
     }
 
     private boolean mustLeave(@Nullable NodeInfo node) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The controller's row for a journal.
  *
  * @param version rises with every change, for compare-and-set
- * @param epoch rises whenever the leader changes; it is also the leader epoch that clients see
+ * @param epoch rises whenever the leader changes or a replica goes; it is also the leader epoch that clients see
  * @param leader a node in {@code inSync}, or {@link #NOBODY}
  * @param replicas three nodes, or four while one takes over from {@code leaving}
  * @param inSync at least two members, each of which has flushed everything committed. Some may have stopped since.

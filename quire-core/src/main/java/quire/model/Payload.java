@@ -22,15 +22,20 @@ public sealed interface Payload {
      *
      * @param bytesBefore all the bytes that the partition ever held before the batch with the new start offset
      * @param oldestMillis the journal time of that batch
+     * @param bytesJudged all the bytes that the partition had ever held when its size limit was applied; 0 if it wasn't
      */
-    record Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis) {}
+    record Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis, long bytesJudged) {
+        public Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis) {
+            this(partitionId, startOffset, bytesBefore, oldestMillis, 0);
+        }
+    }
 
     /** Roughly the encoded size, for windows and budgets. */
     default int sizeBytes() {
         return 32
                 + switch (this) {
                     case Batch batch -> batch.bytes().length;
-                    case Trims trims -> 32 * trims.trims().size();
+                    case Trims trims -> 40 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
                     case EpochStart _, ExpireProducers _ -> 0;
                 };
@@ -49,7 +54,7 @@ public sealed interface Payload {
                                 (trim, o) -> o.int64(trim.partitionId())
                                         .int64(trim.startOffset())
                                         .int64(trim.bytesBefore())
-                                        .int64(trim.oldestMillis()));
+                                        .int64(trim.oldestMillis()).int64(trim.bytesJudged()));
             case DeletePartitions(var ids) -> out.int8(3).list(ids, (id, o) -> o.int64(id));
             case ExpireProducers(long beforePosition) -> out.int8(4).int64(beforePosition);
         }
@@ -60,7 +65,7 @@ public sealed interface Payload {
         return switch (tag) {
             case 0 -> new Batch(in.int64(), Batches.read(in));
             case 1 -> new EpochStart();
-            case 2 -> new Trims(in.list(i -> new Trim(i.int64(), i.int64(), i.int64(), i.int64())));
+            case 2 -> new Trims(in.list(i -> new Trim(i.int64(), i.int64(), i.int64(), i.int64(), i.int64())));
             case 3 -> new DeletePartitions(in.list(ByteReader::int64));
             case 4 -> new ExpireProducers(in.int64());
             default -> throw new MalformedException("unknown kind of journal entry " + tag);

@@ -10,7 +10,7 @@ public final class DueQueue {
 
     /** Makes the partition due at this time, unless it is already due sooner. */
     public void dueBy(Partition partition, long millis) {
-        if (partition.queueIndex < 0) {
+        if (!holds(partition)) {
             partition.queueIndex = heap.size();
             heap.add(partition);
         } else if (partition.dueMillis <= millis) {
@@ -23,6 +23,12 @@ public final class DueQueue {
             index = (index - 1) / 2;
         }
         place(partition, index);
+    }
+
+    /** A partition may outlive a queue, and still carry its place in that one. */
+    private boolean holds(Partition partition) {
+        int index = partition.queueIndex;
+        return index >= 0 && index < heap.size() && heap.get(index) == partition;
     }
 
     /** Removes and returns a partition that is due, if there is one. */

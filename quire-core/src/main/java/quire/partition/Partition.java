@@ -52,7 +52,7 @@ public final class Partition {
         return bytesEver - bytesBeforeStart;
     }
 
-    /** False once a trim has found nothing to drop, as when a single batch exceeds the size limit, until it grows. */
+    /** False from when its size limit was applied until it grows. Its oldest batch may keep it over the limit. */
     public boolean isWorthTrimming() {
         return worthTrimming;
     }
@@ -84,7 +84,7 @@ public final class Partition {
         if (trim.startOffset() >= startOffset && trim.startOffset() <= nextOffset) {
             bytesBeforeStart = Math.max(bytesBeforeStart, trim.bytesBefore());
             oldestMillis = Math.max(oldestMillis, trim.oldestMillis());
-            worthTrimming = trim.startOffset() > startOffset;
+            worthTrimming = trim.bytesJudged() < bytesEver;
             startOffset = trim.startOffset();
         }
     }

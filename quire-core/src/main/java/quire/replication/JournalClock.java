@@ -19,8 +19,16 @@ public final class JournalClock {
         return elapsedMillis.getAsLong() + offsetMillis;
     }
 
-    /** The journal's time has been at least this. */
-    public void observe(long millis) {
-        offsetMillis = Math.max(offsetMillis, millis - elapsedMillis.getAsLong());
+    /**
+     * Takes the leader's time, even if that means going back. A replica that ran on while the others were down is ahead
+     * of them, and would otherwise expire fresh data as soon as it led.
+     */
+    public void set(long millis) {
+        offsetMillis = millis - elapsedMillis.getAsLong();
+    }
+
+    /** No entry may be stamped earlier than the one before it. */
+    public void raiseTo(long millis) {
+        set(Math.max(millis, nowMillis()));
     }
 }

@@ -24,6 +24,7 @@ public final class JournalFollower {
 
     private long acknowledgedEnd;
     private long round;
+    private long leaderMillis = Long.MIN_VALUE;
     private boolean gapReported;
 
     public JournalFollower(JournalRow row, JournalLog log, JournalClock clock, Surroundings node) {
@@ -52,7 +53,10 @@ public final class JournalFollower {
     }
 
     public void onAppend(Append append) {
-        clock.observe(append.timeMillis());
+        if (append.timeMillis() > leaderMillis) {
+            leaderMillis = append.timeMillis();
+            clock.set(leaderMillis);
+        }
         if (!holds(log, append.position(), append.epochBefore())) {
             // A lost message leaves a gap before all that were sent after it. One report is enough, until asked again.
             if (!gapReported || append.entries().isEmpty()) {
