@@ -27,6 +27,6 @@ record Cut(long offset, long timeMillis, long bytesBefore, Payload.Trim everythi
                 Math.max(offset, first.baseOffset()),
                 first.bytesBefore(),
                 first.timeMillis(),
- bytesBefore > 0 ? everything.bytesBefore() : 0);
+                bytesBefore > 0 ? everything.bytesBefore() : 0);
     }
 }

@@ -142,8 +142,7 @@ final class CatalogEditor {
 
     private void addJournalIfDue(List<NodeInfo> workers) {
         int count = draft.topology().journals().size();
-        if (workers.size() >= JournalRow.COPIES
-                && count < config.journalsWanted(workers.size())) {
+        if (workers.size() >= JournalRow.COPIES && count < config.journalsWanted(workers.size())) {
             if (placement == null) {
                 placement = new Placement(draft.topology());
             }

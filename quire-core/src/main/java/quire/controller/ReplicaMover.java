@@ -2,7 +2,6 @@ package quire.controller;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +78,10 @@ final class ReplicaMover {
             return false;
         }
         // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
-draft.put(row.withLeader(row.leader()).withReplicas(row.replicas().stream().filter(replica -> replica != node)
+        draft.put(row.withLeader(row.leader())
+                .withReplicas(
+                        row.replicas().stream()
+                                .filter(replica -> replica != node)
                                 .toList(),
                         JournalRow.NOBODY)
                 .withInSync(members));
@@ -136,7 +138,11 @@ draft.put(row.withLeader(row.leader()).withReplicas(row.replicas().stream().filt
         List<Integer> staying =
                 row.replicas().stream().filter(node -> node != source.id()).toList();
         return placement
-                .bestBeside(staying, trusted.stream().filter(node -> node.id() != source.id()).toList())
+                .bestBeside(
+                        staying,
+                        trusted.stream()
+                                .filter(node -> node.id() != source.id())
+                                .toList())
                 .filter(target -> mustLeave(source)
                         || (placement.replicasOn(source.id()) >= placement.replicasOn(target.id()) + 2
                                 && placement.sharingRack(target, staying) <= placement.sharingRack(source, staying)));

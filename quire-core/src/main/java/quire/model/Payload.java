@@ -54,7 +54,8 @@ public sealed interface Payload {
                                 (trim, o) -> o.int64(trim.partitionId())
                                         .int64(trim.startOffset())
                                         .int64(trim.bytesBefore())
-                                        .int64(trim.oldestMillis()).int64(trim.bytesJudged()));
+                                        .int64(trim.oldestMillis())
+                                        .int64(trim.bytesJudged()));
             case DeletePartitions(var ids) -> out.int8(3).list(ids, (id, o) -> o.int64(id));
             case ExpireProducers(long beforePosition) -> out.int8(4).int64(beforePosition);
         }

@@ -1,0 +1,114 @@
+package quire.simulator;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import quire.broker.AppendResult;
+import quire.broker.Outcome;
+import quire.model.Batches;
+
+/** One try at appending one batch. The batch carries the attempt's number, so the log shows which try it came from. */
+public final class Attempt {
+    private static final int TEXT_AT = Batches.HEADER_BYTES + Integer.BYTES;
+
+    /** What a producer wants appended. Its retries all have the same content. */
+    public record Content(String text, int records, long producerId, int sequence) {
+        public static Content plain(String text) {
+            return new Content(text, 1, -1, -1);
+        }
+
+        public static Content idempotent(String text, long producerId, int sequence) {
+            return new Content(text, 1, producerId, sequence);
+        }
+    }
+
+    final int number;
+    final SimulatedPartition partition;
+    final Content content;
+    final NodeProcess via;
+    final long sentAt;
+    boolean committed;
+
+    @Nullable
+    AppendResult result;
+
+    long answeredAt;
+
+    Attempt(int number, SimulatedPartition partition, Content content, NodeProcess via, long sentAt) {
+        this.number = number;
+        this.partition = partition;
+        this.content = content;
+        this.via = via;
+        this.sentAt = sentAt;
+    }
+
+    /** A header as {@link Batches} draws it, the attempt's number and the text. */
+    byte[] toBatch() {
+        byte[] text = content.text().getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(TEXT_AT + text.length)
+                .putInt(8, TEXT_AT + text.length - 12)
+                .put(16, (byte) 2)
+                .putInt(23, content.records() - 1)
+                .putLong(35, sentAt / World.MILLI)
+                .putLong(43, content.producerId())
+                .putInt(53, content.sequence())
+                .putInt(57, content.records())
+                .putInt(Batches.HEADER_BYTES, number)
+                .put(TEXT_AT, text)
+                .array();
+    }
+
+    static int numberIn(byte[] batch) {
+        return ByteBuffer.wrap(batch).getInt(Batches.HEADER_BYTES);
+    }
+
+    static String textIn(byte[] batch) {
+        return new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
+    }
+
+    public boolean isAnswered() {
+        return result != null;
+    }
+
+    public boolean wasAcknowledged() {
+        return result != null && result.outcome() == Outcome.OK;
+    }
+
+    /** Whether the answer promised that nothing was appended. */
+    boolean wasRefusedForGood() {
+        return result != null
+                && switch (result.outcome()) {
+                    case OK, NOT_LEADER, TIMED_OUT -> false;
+                    default -> true;
+                };
+    }
+
+    /** Runs the cluster until there is an answer. */
+    public Outcome awaitOutcome() {
+        partition.cluster.runUntil(this::isAnswered, ofSeconds(5));
+        return requireNonNull(result).outcome();
+    }
+
+    /** Returns the batch's offset. */
+    public long awaitAcknowledged() {
+        if (awaitOutcome() != Outcome.OK) {
+            throw partition.cluster.world.violation("%s was answered with %s", this, result);
+        }
+        return requireNonNull(result).baseOffset();
+    }
+
+    /** From sending to the answer. */
+    public Duration latency() {
+        awaitOutcome();
+        return Duration.ofNanos(1000 * (answeredAt - sentAt));
+    }
+
+    @Override
+    public String toString() {
+        return "attempt " + number + " to " + partition + " via " + via.node;
+    }
+}

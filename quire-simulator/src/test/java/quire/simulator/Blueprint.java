@@ -1,0 +1,78 @@
+package quire.simulator;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What kind of cluster to simulate. Unless told otherwise: three controllers, a fast network and fast disks. */
+public final class Blueprint {
+    final int nodes;
+    int voters = 3;
+    int racks;
+    int journalsPerNode = 1;
+    long seed = 1;
+    long networkMicros = 300;
+    long flushMicros = 1000;
+    long graceMillis = Duration.ofMinutes(10).toMillis();
+    int windowBytes = 64 << 10;
+    long catchUpBytesPerSecond = 1 << 20;
+    int maxProducers = 100_000;
+
+    @Nullable
+    Consumer<String> trace;
+
+    Blueprint(int nodes) {
+        this.nodes = nodes;
+    }
+
+    public Blueprint seed(long value) {
+        seed = value;
+        return this;
+    }
+
+    /** The first nodes are the controllers. */
+    public Blueprint controllers(int count) {
+        voters = count;
+        return this;
+    }
+
+    /** Nodes are dealt out to the racks in turn. */
+    public Blueprint racks(int count) {
+        racks = count;
+        return this;
+    }
+
+    public Blueprint journalsPerNode(int count) {
+        journalsPerNode = count;
+        return this;
+    }
+
+    /** How long a node may be gone before its replicas are rebuilt elsewhere. */
+    public Blueprint grace(Duration grace) {
+        graceMillis = grace.toMillis();
+        return this;
+    }
+
+    public Blueprint catchUpBytesPerSecond(long bytes) {
+        catchUpBytesPerSecond = bytes;
+        return this;
+    }
+
+    public Blueprint maxProducers(int count) {
+        maxProducers = count;
+        return this;
+    }
+
+    /** Tells of each fault, each metadata commit and each message but the heartbeats, as it happens. */
+    public Blueprint trace(@Nullable Consumer<String> lines) {
+        trace = lines;
+        return this;
+    }
+
+    /** Returns once every node is serving. */
+    public SimulatedCluster start() {
+        SimulatedCluster cluster = new SimulatedCluster(this);
+        cluster.healAndSettle();
+        return cluster;
+    }
+}

@@ -1,0 +1,87 @@
+package quire.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import quire.broker.LedJournal;
+
+/** Random producers and consumers. All but the idempotent producers use any node that claims to lead. */
+final class Clients {
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Map<Long, IdempotentProducer> producers = new TreeMap<>();
+    private final long meanGap;
+    private final int maxTextBytes;
+    private boolean stopped;
+
+    Clients(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.meanGap = world.between(15 * World.MILLI, 300 * World.MILLI);
+        this.maxTextBytes = (int) world.between(20, 3000);
+        act();
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    /** Has each partition's producer try, and names a partition that has acknowledged nothing sent since a time. */
+    Optional<String> stalledSince(long time) {
+        Optional<String> stalled = Optional.empty();
+        for (SimulatedPartition partition : cluster.partitions()) {
+            IdempotentProducer producer = producerOf(partition);
+            if (!producer.hasSucceededSince(time)) {
+                producer.offer("probe", 1);
+                stalled = Optional.of(partition + " in journal " + partition.journal() + " takes no writes");
+            }
+        }
+        return stalled;
+    }
+
+    private IdempotentProducer producerOf(SimulatedPartition partition) {
+        return producers.computeIfAbsent(partition.id(), id -> new IdempotentProducer(partition, id));
+    }
+
+    private void act() {
+        if (stopped) {
+            return;
+        }
+        world.after((long) (meanGap * world.random.nextExponential()), this::act);
+        SimulatedPartition partition = world.oneOf(cluster.partitions());
+        int dice = world.random.nextInt(100);
+        if (dice < 35) {
+            repeat(() -> producerOf(partition).offer(text(), world.random.nextInt(1, 4)));
+            return;
+        }
+        List<SimulatedNode> claimants = partition.claimants();
+        if (claimants.isEmpty()) {
+            return;
+        }
+        SimulatedNode node = world.oneOf(claimants);
+        LedJournal led = requireNonNull(partition.ledBy(node));
+        long offset = world.random.nextLong(led.startOffset(partition.id()), led.nextOffset(partition.id()) + 1);
+        if (dice < 60) {
+            repeat(() -> partition.produceVia(node, text()));
+        } else if (dice < 80) {
+            partition.readVia(node, offset, (int) world.between(1, 20_000));
+        } else if (dice < 99) {
+            partition.latestOffsetVia(node);
+        } else {
+            partition.trimVia(node, offset);
+        }
+    }
+
+    private void repeat(Runnable write) {
+        for (long count = world.chance(0.1) ? world.between(2, 12) : 1; count > 0; count--) {
+            write.run();
+        }
+    }
+
+    private String text() {
+        return Character.toString('a' + world.random.nextInt(26)).repeat((int) world.between(1, maxTextBytes));
+    }
+}

@@ -1,0 +1,226 @@
+package quire.simulator;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import quire.controller.Controller;
+import quire.controller.Quorum;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.Topology;
+
+/**
+ * A consensus log that is correct by construction, and as awkward as {@link Quorum} allows: it needs a connected
+ * majority, its deposed leaders find out late, and a proposal that was reported as failed may commit after all.
+ */
+final class Consensus {
+    private static final long CLUSTER_ID = 0x9017E;
+    private static final long POLL = 50 * World.MILLI;
+    private static final long PROPOSAL_TIMEOUT = 2 * World.SECOND;
+
+    /** @param command null for a confirmation of leadership */
+    private record Proposal(byte @Nullable [] command, CompletableFuture<Void> done) {}
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final List<byte[]> log = new ArrayList<>();
+    private final ClusterState committed = new ClusterState();
+    private final List<Voter> voters = new ArrayList<>();
+    private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
+    private @Nullable Voter leader;
+    private long term;
+    private long electionTime;
+    private double falseFailures;
+
+    Consensus(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        world.after(POLL, this::poll);
+    }
+
+    /** The truth, of which every node has only a copy. */
+    ClusterState committed() {
+        return committed;
+    }
+
+    /** The node that leads the latest term, or {@link JournalRow#NOBODY}. */
+    int leader() {
+        return leader == null ? JournalRow.NOBODY : leader.process.member.node();
+    }
+
+    Voter join(NodeProcess process) {
+        voters.add(new Voter(process));
+        return voters.getLast();
+    }
+
+    /** The share of proposals that are said to have failed, and then commit late. */
+    void setFalseFailures(double share) {
+        falseFailures = share;
+    }
+
+    /** Elects another voter, if one can win, without telling the leader. */
+    void usurp() {
+        List<Voter> candidates = voters.stream()
+                .filter(voter -> voter != leader && voter.hasMajority())
+                .toList();
+        if (!candidates.isEmpty()) {
+            elect(world.oneOf(candidates));
+        }
+    }
+
+    private void poll() {
+        world.after(POLL, this::poll);
+        voters.removeIf(voter -> voter.process.hasEnded());
+        if (leader != null && leader.believesItLeads && leader.hasMajority()) {
+            electionTime = world.now() + world.random.nextLong(700, 1500) * World.MILLI;
+            leader.stepDownTime = world.now() + world.random.nextLong(700, 3000) * World.MILLI;
+            commitPending();
+        } else if (world.now() >= electionTime) {
+            List<Voter> candidates = voters.stream().filter(Voter::hasMajority).toList();
+            if (!candidates.isEmpty()) {
+                elect(world.oneOf(candidates));
+            }
+        }
+        for (Voter voter : voters) {
+            boolean hearsLeader = leader != null && voter != leader && voter.reaches(leader) && world.chance(0.5);
+            if (hearsLeader || world.now() >= voter.stepDownTime) {
+                voter.stepDown();
+            }
+            if (hearsLeader) {
+                voter.catchUp();
+            }
+        }
+    }
+
+    private void elect(Voter winner) {
+        // The winner may have some of what its predecessor had proposed.
+        for (int kept = world.random.nextInt(pending.size() + 1); kept > 0; kept--) {
+            commit(pending.remove());
+        }
+        pending.clear();
+        winner.stepDown();
+        winner.catchUp();
+        leader = winner;
+        long wonTerm = ++term;
+        world.note(() -> "node " + leader() + " leads the controllers in term " + wonTerm);
+        electionTime = world.now() + World.SECOND;
+        winner.believesItLeads = true;
+        winner.stepDownTime = electionTime;
+        winner.process.onController(controller -> controller.leading(wonTerm, CLUSTER_ID));
+    }
+
+    private void commitPending() {
+        while (leader != null && leader.believesItLeads && !pending.isEmpty() && leader.hasMajority()) {
+            Proposal proposal = pending.remove();
+            commit(proposal);
+            leader.catchUp();
+            leader.process.onController(_ -> proposal.done().complete(null));
+        }
+    }
+
+    private void commit(Proposal proposal) {
+        if (proposal.command() != null) {
+            log.add(proposal.command());
+            Topology before = committed.topology();
+            ChangeSet changes = ChangeSet.decode(proposal.command());
+            if (committed.apply(changes, ClusterState.Observer.NONE)) {
+                world.note(() -> "COMMIT " + Trace.describe(changes));
+                cluster.invariants.onMetadata(before, committed.topology());
+            }
+        }
+    }
+
+    /** One process's part in the quorum. It starts with nothing applied, and is given the log again. */
+    final class Voter implements Quorum {
+        private final NodeProcess process;
+        private final List<CompletableFuture<Void>> unanswered = new ArrayList<>();
+        private int applied;
+        private boolean believesItLeads;
+        private long stepDownTime;
+
+        private Voter(NodeProcess process) {
+            this.process = process;
+        }
+
+        @Override
+        public CompletableFuture<Void> append(byte[] command) {
+            return propose(command);
+        }
+
+        @Override
+        public CompletableFuture<Void> confirmLeadership() {
+            return propose(null);
+        }
+
+        @Override
+        public void handOver() {
+            if (leader == this) {
+                usurp();
+            }
+        }
+
+        private CompletableFuture<Void> propose(byte @Nullable [] command) {
+            if (!believesItLeads) {
+                return CompletableFuture.failedFuture(new IllegalStateException("not the leader"));
+            }
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            unanswered.removeIf(CompletableFuture::isDone);
+            unanswered.add(done);
+            boolean failsFalsely = world.chance(falseFailures);
+            world.after(failsFalsely ? 1 : PROPOSAL_TIMEOUT, () -> fail(done));
+            if (leader == this) {
+                pending.add(new Proposal(command, done));
+                if (!failsFalsely) {
+                    world.after(
+                            cluster.blueprint.networkMicros + cluster.blueprint.flushMicros,
+                            Consensus.this::commitPending);
+                }
+            }
+            return done;
+        }
+
+        private void fail(CompletableFuture<Void> done) {
+            if (!done.isDone()) {
+                process.onController(_ -> done.completeExceptionally(new TimeoutException()));
+            }
+        }
+
+        private void stepDown() {
+            if (believesItLeads) {
+                believesItLeads = false;
+                process.onController(Controller::notLeading);
+                unanswered.forEach(this::fail);
+            }
+        }
+
+        private void catchUp() {
+            if (log.size() - applied > 3 && world.chance(0.5)) {
+                byte[] snapshot = committed.snapshot();
+                process.onController(controller -> controller.restore(snapshot));
+                applied = log.size();
+            }
+            while (applied < log.size()) {
+                byte[] command = log.get(applied++);
+                process.onController(controller -> controller.apply(command));
+            }
+        }
+
+        private boolean reaches(Voter other) {
+            return process.isAwake()
+                    && other.process.isAwake()
+                    && cluster.network().connects(process.member.node(), other.process.member.node());
+        }
+
+        private boolean hasMajority() {
+            int reached = 0;
+            for (Voter other : voters) {
+                reached += reaches(other) ? 1 : 0;
+            }
+            return 2 * reached > cluster.blueprint.voters;
+        }
+    }
+}

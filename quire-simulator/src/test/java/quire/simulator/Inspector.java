@@ -1,0 +1,187 @@
+package quire.simulator;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Standing;
+import quire.model.CommittedBatch;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.OffsetRange;
+import quire.model.Topology;
+import quire.partition.Partition;
+import quire.storage.Replica;
+
+/** Looks inside every node, to tell whether the cluster has recovered fully. */
+final class Inspector {
+    private final SimulatedCluster cluster;
+
+    Inspector(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Why the cluster isn't whole yet; empty if it is. */
+    Optional<String> unrest() {
+        Topology topology = cluster.topology();
+        for (SimulatedNode node : cluster.nodes()) {
+            if (!node.isRetired() && !isServing(node, topology)) {
+                return Optional.of(node + " isn't serving");
+            }
+        }
+        for (JournalRow row : topology.journals()) {
+            if (!isWhole(row)) {
+                return Optional.of("journal " + row.id() + " isn't served by three replicas in sync");
+            }
+        }
+        for (SimulatedNode node : cluster.nodes()) {
+            if (!node.isRetired() && !hasHealed(node)) {
+                return Optional.of(node + " can't read all that it should hold");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isServing(SimulatedNode node, Topology topology) {
+        return node.process() instanceof NodeProcess process
+                && process.broker.standing() == Standing.SERVING
+                && process.broker.controllerId() == cluster.consensus.leader()
+                && process.broker.cluster().topology().equals(topology)
+                && topology.node(node.id()) instanceof NodeInfo info
+                && info.member().equals(process.member)
+                && info.liveness() == NodeInfo.Liveness.LIVE;
+    }
+
+    private boolean isWhole(JournalRow row) {
+        return row.leaving() == JournalRow.NOBODY
+                && row.hasLeader()
+                && row.replicas().stream().allMatch(id -> isMember(cluster.node(id), row))
+                && cluster.node(row.leader()).broker().led(row.id()) != null;
+    }
+
+    private static boolean isMember(SimulatedNode node, JournalRow row) {
+        return node.process() instanceof NodeProcess process && row.inSync().contains(process.member);
+    }
+
+    /**
+     * Whether a node that had a bad disk is in sync everywhere and can read everything. Looking is what a consumer
+     * would do too: it makes the store notice damage, and ask for repairs.
+     */
+    boolean hasHealed(SimulatedNode node) {
+        NodeProcess process = node.process();
+        if (!node.hasBadDisk() || process == null) {
+            return !node.hasBadDisk();
+        }
+        boolean whole = true;
+        for (JournalRow row : cluster.topology().journals()) {
+            Replica replica = process.store.existing(row.id());
+            if (row.replicas().contains(node.id())) {
+                whole &= isMember(node, row)
+                        && replica != null
+                        && replica.flushedEnd()
+                                >= cluster.invariants.journal(row.id()).end()
+                        && readAll(node, replica) != null;
+            }
+        }
+        if (whole && !node.hasLatentDamage()) {
+            // Mended batches can be read before they are durable.
+            whole = process.hasFlushedEverything();
+            if (whole) {
+                node.diskHasHealed();
+            }
+        }
+        return whole;
+    }
+
+    /** A hash of all that the replica retains, each batch having been checked; null if some can't be read. */
+    private @Nullable Long readAll(SimulatedNode node, Replica replica) {
+        long hash = 0;
+        boolean complete = true;
+        for (Partition held : replica.state().partitions()) {
+            SimulatedPartition partition = cluster.partition(held.id());
+            for (long offset = held.startOffset(); offset < held.nextOffset(); ) {
+                List<CommittedBatch> batches = read(replica, new OffsetRange(held.id(), offset, held.nextOffset()));
+                if (batches.isEmpty()) {
+                    complete = false;
+                    break;
+                }
+                List<byte[]> bytes = batches.stream().map(CommittedBatch::bytes).toList();
+                if (partition.keepsPromises()) {
+                    partition.history.checkRead(node, offset, bytes);
+                }
+                hash += bytes.stream().mapToLong(Arrays::hashCode).sum();
+                offset = batches.getLast().endOffset();
+            }
+        }
+        return complete ? hash : null;
+    }
+
+    private static List<CommittedBatch> read(Replica replica, OffsetRange range) {
+        try {
+            return replica.read(range, 1 << 20);
+        } catch (IOException damaged) {
+            return List.of();
+        }
+    }
+
+    /** What retention or deletion has still to do, if nothing more is written; empty if nothing. */
+    Optional<String> backlog() {
+        for (SimulatedPartition partition : cluster.partitions()) {
+            for (SimulatedNode node : partition.replicas()) {
+                Replica replica = node.process() instanceof NodeProcess process
+                        ? process.store.existing(partition.journal())
+                        : null;
+                if (partition.isDeleted() && replica != null && replica.state().partition(partition.id()) != null) {
+                    return Optional.of(node + " still holds the deleted " + partition);
+                }
+            }
+            if (!partition.isDeleted()
+                    && partition.keepsPromises()
+                    && partition.history.awaitsRetention(60 * World.SECOND)) {
+                return Optional.of("retention hasn't trimmed " + partition);
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** For a cluster at rest: the replicas are identical and complete, and no client is left waiting. */
+    void audit() {
+        for (JournalRow row : cluster.topology().journals()) {
+            Set<List<Object>> contents = new HashSet<>();
+            for (SimulatedNode node : cluster.nodes()) {
+                if (node.process() instanceof NodeProcess process) {
+                    contentsOf(process, row).ifPresent(contents::add);
+                }
+            }
+            if (contents.size() != 1) {
+                throw cluster.world.violation("the replicas of journal %d differ: %s", row.id(), contents);
+            }
+        }
+        for (Attempt attempt : cluster.invariants.attempts()) {
+            if (!attempt.isAnswered() && !attempt.via.hasEnded()) {
+                throw cluster.world.violation("%s was never answered", attempt);
+            }
+        }
+    }
+
+    private Optional<List<Object>> contentsOf(NodeProcess process, JournalRow row) {
+        Replica replica = process.store.existing(row.id());
+        if ((replica != null) != row.replicas().contains(process.node.id())) {
+            throw cluster.world.violation("%s disagrees on whether it holds %s", process.node, Trace.describe(row));
+        }
+        if (replica == null) {
+            return Optional.empty();
+        }
+        if (!cluster.invariants.journal(row.id()).forfeited) {
+            cluster.invariants.checkState(process, row.id(), replica.state());
+        }
+        Long hash = readAll(process.node, replica);
+        if (hash == null) {
+            throw cluster.world.violation("%s can't read all of journal %d", process.node, row.id());
+        }
+        return Optional.of(List.of(hash, Invariants.summary(replica.state())));
+    }
+}

@@ -1,0 +1,235 @@
+package quire.simulator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import quire.broker.AppendResult;
+import quire.broker.Outcome;
+import quire.model.Entry;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Payload;
+import quire.model.Topology;
+import quire.partition.JournalState;
+import quire.storage.Replica;
+
+/** What must hold after every step, whatever the faults. It sees all, and keeps its own record of each commit. */
+final class Invariants {
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final List<JournalHistory> journals = new ArrayList<>();
+    private final List<Attempt> attempts = new ArrayList<>();
+    private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    Invariants(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    JournalHistory journal(int id) {
+        return journals.get(id);
+    }
+
+    List<Attempt> attempts() {
+        return attempts;
+    }
+
+    void onMetadata(Topology before, Topology after) {
+        for (JournalRow row : after.journals()) {
+            if (row.id() == journals.size()) {
+                journals.add(new JournalHistory());
+            } else if (!follows(row, before.journal(row.id()))) {
+                throw world.violation("a row went back, or changed leader within an epoch: %s", Trace.describe(row));
+            }
+            if (!isWellFormed(row, after)) {
+                throw world.violation("a row is malformed: %s", Trace.describe(row));
+            }
+            journal(row.id()).forfeited |= row.lossEpoch() != 0;
+            checkMembers(row);
+        }
+    }
+
+    private static boolean follows(JournalRow row, JournalRow before) {
+        boolean sameLeader = row.leader() == before.leader()
+                && Objects.equals(row.memberOn(row.leader()), before.memberOn(before.leader()));
+        return row.equals(before)
+                || (row.version() > before.version()
+                        && (row.epoch() > before.epoch() || (row.epoch() == before.epoch() && sameLeader)));
+    }
+
+    private static boolean isWellFormed(JournalRow row, Topology topology) {
+        Set<Integer> members = row.inSync().stream().map(Member::node).collect(Collectors.toSet());
+        int copies = JournalRow.COPIES + (row.leaving() == JournalRow.NOBODY ? 0 : 1);
+        return members.size() == row.inSync().size()
+                && members.size() >= JournalRow.MIN_COPIES
+                && row.replicas().containsAll(members)
+                && Set.copyOf(row.replicas()).size() == copies
+                && topology.nodes().keySet().containsAll(row.replicas())
+                && (!row.hasLeader() || members.contains(row.leader()));
+    }
+
+    /** A member's disk must still have all that is committed after any crash, unless the disk itself was bad. */
+    void onStart(NodeProcess process) {
+        for (JournalRow row : cluster.topology().journals()) {
+            JournalHistory history = journal(row.id());
+            Member member = row.memberOn(process.node.id());
+            if (member == null || history.forfeited || process.node.hasBadDisk()) {
+                continue;
+            }
+            if (!history.isHeldBy(process.store.existing(row.id()))) {
+                throw world.violation("%s lost committed entries of journal %d in a crash", process.node, row.id());
+            }
+            if (member.disk() != process.member.disk()) {
+                throw world.violation("%s takes its sound disk for a damaged one", process.node);
+            }
+        }
+        afterStep(process);
+    }
+
+    void afterStep(NodeProcess process) {
+        for (JournalRow row : cluster.topology().journals()) {
+            JournalHistory history = journal(row.id());
+            Replica replica = process.store.existing(row.id());
+            if (replica != null && !history.forfeited) {
+                history.noteFlush(process.node.id(), replica);
+                if (verifiedStates.add(replica.state())) {
+                    checkState(process, row.id(), replica.state());
+                }
+            }
+            if (row.inSync().contains(process.member)) {
+                checkMember(process, row);
+            }
+        }
+    }
+
+    /** Whether recovered from disk, copied from another replica or built entry by entry. */
+    void checkState(NodeProcess process, int journal, JournalState state) {
+        JournalHistory history = journal(journal);
+        if (state.position() > history.end() || !summary(state).equals(summary(history.stateAt(state.position())))) {
+            throw world.violation(
+                    "%s has a state of journal %d that its first %d committed entries don't give",
+                    process.node, journal, state.position());
+        }
+    }
+
+    static List<Object> summary(JournalState state) {
+        return List.of(
+                state.position(),
+                state.epoch(),
+                state.producers().size(),
+                state.partitions().stream()
+                        .map(p -> List.of(p.id(), p.startOffset(), p.nextOffset(), p.retainedBytes(), p.oldestMillis()))
+                        .collect(Collectors.toSet()));
+    }
+
+    private void checkMembers(JournalRow row) {
+        for (Member member : row.inSync()) {
+            NodeProcess process = cluster.node(member.node()).process();
+            if (process != null && process.member.equals(member)) {
+                checkMember(process, row);
+            }
+        }
+    }
+
+    /** Any of them may be elected at any moment. */
+    private void checkMember(NodeProcess process, JournalRow row) {
+        JournalHistory history = journal(row.id());
+        if (history.forfeited) {
+            return;
+        }
+        Replica replica = process.store.existing(row.id());
+        if (!history.isHeldBy(replica)) {
+            throw world.violation(
+                    "%s is in sync, yet lacks some of the %d committed entries of %s",
+                    process.node, history.end(), Trace.describe(row));
+        }
+        if (replica != null && replica.flushedEnd() < history.end() && !process.node.hasBadDisk()) {
+            throw world.violation(
+                    "%s is in sync, yet has flushed only %d of the %d committed entries of journal %d",
+                    process.node, replica.flushedEnd(), history.end(), row.id());
+        }
+    }
+
+    void onApplied(NodeProcess process, int journal, Entry entry) {
+        JournalHistory history = journal(journal);
+        if (history.forfeited) {
+            return;
+        }
+        if (entry.position() == history.end()) {
+            onCommit(process, journal, entry);
+        } else if (entry.position() > history.end() || !isSame(entry, history.entry(entry.position()))) {
+            throw world.violation("%s applied another entry %d of journal %d", process.node, entry.position(), journal);
+        }
+    }
+
+    private static boolean isSame(Entry one, Entry other) {
+        if (one.payload() instanceof Payload.Batch a && other.payload() instanceof Payload.Batch b) {
+            return one.epoch() == other.epoch()
+                    && one.timeMillis() == other.timeMillis()
+                    && a.partitionId() == b.partitionId()
+                    && Arrays.equals(a.bytes(), b.bytes());
+        }
+        return one.equals(other);
+    }
+
+    private void onCommit(NodeProcess leader, int journal, Entry entry) {
+        JournalHistory history = journal(journal);
+        Replica replica = leader.store.replica(journal);
+        history.noteFlush(leader.node.id(), replica);
+        long copies = history.copiesOf(
+                entry.position(),
+                replica.epochBefore(replica.end()),
+                cluster.nodes().size());
+        if (copies < JournalRow.MIN_COPIES) {
+            throw world.violation(
+                    "%s committed entry %d of journal %d with %d flushed copies",
+                    leader.node, entry.position(), journal, copies);
+        }
+        Entry previous = history.end() == 0 ? entry : history.entry(history.end() - 1);
+        if (entry.epoch() < previous.epoch() || entry.timeMillis() < previous.timeMillis()) {
+            throw world.violation("the epoch or time of journal %d went back at entry %d", journal, entry.position());
+        }
+        history.add(entry);
+        checkMembers(cluster.topology().journal(journal));
+        applyToPartitions(journal, entry.payload());
+    }
+
+    private void applyToPartitions(int journal, Payload payload) {
+        switch (payload) {
+            case Payload.Batch(long id, byte[] bytes) ->
+                cluster.partition(id).history.onBatch(attempts.get(Attempt.numberIn(bytes)), bytes);
+            case Payload.Trims(var trims) ->
+                trims.forEach(
+                        trim -> cluster.partition(trim.partitionId()).history.onTrim(trim.startOffset()));
+            case Payload.DeletePartitions(var ids) -> {
+                if (!ids.stream().allMatch(id -> cluster.partition(id).isDeleted())) {
+                    throw world.violation("journal %d deleted a partition whose topic exists", journal);
+                }
+            }
+            case Payload.ExpireProducers _ ->
+                cluster.partitions().stream()
+                        .filter(partition -> partition.journal() == journal)
+                        .forEach(partition -> partition.history.onProducersExpired());
+            case Payload.EpochStart _ -> {}
+        }
+    }
+
+    void onAnswer(Attempt attempt, AppendResult result) {
+        if (attempt.result != null) {
+            throw world.violation("%s was answered twice", attempt);
+        }
+        attempt.result = result;
+        attempt.answeredAt = world.now();
+        if (result.outcome() == Outcome.DELETED && !attempt.partition.isDeleted()) {
+            throw world.violation("%s was told that its topic is deleted", attempt);
+        }
+        if (attempt.partition.keepsPromises()) {
+            attempt.partition.history.checkAnswer(attempt, result);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package quire.simulator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import quire.storage.SimulatedDisk;
+
+/**
+ * Causes overlapping faults at random, within the one limit that the promises have: one bad disk at a time. Each
+ * schedule draws its own few kinds, since all kinds at once would mostly keep the cluster from doing anything.
+ */
+final class Nemesis {
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Operator operator;
+    private final List<Runnable> repertoire = new ArrayList<>();
+    private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
+    private final long meanGap;
+    private boolean stopped;
+
+    Nemesis(SimulatedCluster cluster, Operator operator) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.operator = operator;
+        this.meanGap = world.between(150 * World.MILLI, 2 * World.SECOND);
+        for (Fault fault : Fault.values()) {
+            perhaps(0.3, () -> endLater(fault.strike(cluster, victim())));
+        }
+        perhaps(0.4, this::storm);
+        perhaps(0.2, this::splitNetwork);
+        perhaps(0.2, this::starveOfMetadata);
+        perhaps(0.3, this::outage);
+        perhaps(0.4, this::restoreOldDisk);
+        perhaps(0.2, () -> spoilDisk(SimulatedNode::wipeDisk));
+        perhaps(0.3, this::damageDisk);
+        perhaps(0.05, this::wipeSeveralDisks);
+        perhaps(0.15, this::loseNodeForGood);
+        perhaps(0.2, operator::addNode);
+        perhaps(0.3, operator::changeDuty);
+        perhaps(0.5, operator::changeTopics);
+        perhaps(repertoire.isEmpty() ? 1 : 0.2, () -> victim().restart());
+        world.after(meanGap, this::act);
+    }
+
+    private void perhaps(double probability, Runnable kind) {
+        if (world.chance(probability)) {
+            repertoire.add(kind);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void act() {
+        if (!stopped) {
+            world.after((long) (meanGap * world.random.nextExponential()), this::act);
+            world.oneOf(repertoire).run();
+        }
+    }
+
+    private void endLater(Runnable end) {
+        world.after(
+                world.chance(0.5)
+                        ? world.between(World.MILLI, World.SECOND)
+                        : world.between(World.SECOND, 8 * World.SECOND),
+                () -> {
+                    if (!stopped) {
+                        end.run();
+                    }
+                });
+    }
+
+    private SimulatedNode victim() {
+        return world.oneOf(cluster.nodes());
+    }
+
+    private void storm() {
+        cluster.network().setWeather(share(), share(), share());
+        cluster.consensus.setFalseFailures(share());
+        endLater(() -> {
+            cluster.network().setWeather(0, 0, 0);
+            cluster.consensus.setFalseFailures(0);
+        });
+    }
+
+    private double share() {
+        return world.chance(0.3) ? 0 : world.between(10, 500) / 1000.0;
+    }
+
+    private void splitNetwork() {
+        List<SimulatedNode> side =
+                cluster.nodes().stream().filter(_ -> world.chance(0.5)).toList();
+        List<SimulatedNode> rest =
+                cluster.nodes().stream().filter(node -> !side.contains(node)).toList();
+        side.forEach(one -> rest.forEach(other -> cluster.network().cut(one, other)));
+        endLater(() ->
+                side.forEach(one -> rest.forEach(other -> cluster.network().mend(one, other))));
+    }
+
+    private void starveOfMetadata() {
+        SimulatedNetwork.Hold hold = cluster.network().holdMetadataFor(victim());
+        endLater(world.chance(0.5) ? hold::deliver : hold::close);
+    }
+
+    /** Most or all nodes go down at once, and come back in any order. */
+    private void outage() {
+        Fault fault = world.chance(0.7) ? Fault.POWER_LOSS : Fault.KILL;
+        double share = world.chance(0.6) ? 1 : 0.7;
+        for (SimulatedNode node : cluster.nodes()) {
+            if (world.chance(share)) {
+                endLater(fault.strike(cluster, node));
+            }
+        }
+    }
+
+    private void restoreOldDisk() {
+        if (world.chance(0.5) && !oldDisks.isEmpty()) {
+            spoilDisk(node -> node.replaceDisk(oldDisks.getOrDefault(node.id(), node.copyDisk())));
+            if (world.chance(0.5)) {
+                outage();
+            }
+        } else {
+            cluster.nodes().forEach(node -> oldDisks.put(node.id(), node.copyDisk()));
+        }
+    }
+
+    private void damageDisk() {
+        spoilDisk(node -> {
+            node.damageDisk(disk -> disk.damageAtRandom(world.random));
+            if (world.chance(0.5)) {
+                node.kill();
+            }
+        });
+    }
+
+    private void spoilDisk(Consumer<SimulatedNode> spoil) {
+        SimulatedNode node = victim();
+        if (areDisksSoundBesides(node)) {
+            spoil.accept(node);
+            endLater(node::start);
+        }
+    }
+
+    private boolean areDisksSoundBesides(SimulatedNode spared) {
+        return cluster.nodes().stream()
+                .allMatch(node -> node == spared
+                        || (node.isRetired()
+                                ? node.replicasHeld() == 0
+                                : cluster.inspector.hasHealed(node) && !node.hasBadDisk()));
+    }
+
+    /** More than is promised. But an empty disk is known for what it is, so nothing may be lost without a command. */
+    private void wipeSeveralDisks() {
+        if (areDisksSoundBesides(victim()) && cluster.nodes().stream().noneMatch(SimulatedNode::hasBadDisk)) {
+            operator.expectLoss();
+            for (SimulatedNode node : List.of(victim(), victim(), victim())) {
+                node.wipeDisk();
+                endLater(node::start);
+            }
+        }
+    }
+
+    private void loseNodeForGood() {
+        SimulatedNode node = victim();
+        if (operator.canSpare(node) && areDisksSoundBesides(node)) {
+            operator.expectLoss();
+            node.retire();
+        }
+    }
+}

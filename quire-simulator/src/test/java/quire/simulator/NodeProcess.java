@@ -1,0 +1,204 @@
+package quire.simulator;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Engine;
+import quire.broker.EngineConfig;
+import quire.broker.Host;
+import quire.controller.ControlMessage;
+import quire.controller.Controller;
+import quire.controller.ControllerConfig;
+import quire.controller.Quorum;
+import quire.model.Address;
+import quire.model.Member;
+import quire.model.Message;
+import quire.model.Ticks;
+import quire.model.Topology;
+import quire.storage.Disk;
+import quire.storage.LogStore;
+import quire.storage.StoreConfig;
+import quire.storage.StoreThreads;
+
+/** One run of a node: the production store, engine and controller, wired as a real process wires them. */
+final class NodeProcess implements Host {
+    private static final long TICK = Ticks.MILLIS * World.MILLI;
+    private static final long SILENCE_MILLIS = 1500;
+
+    final SimulatedNode node;
+    final WatchedStore store;
+    final Member member;
+    final Engine broker;
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final List<Lane> lanes = new ArrayList<>();
+    private final Lane engine;
+    private final Lane control;
+    private final Lane flusher;
+    private final Lane readers;
+    private final Lane maintenance;
+    private final long clockOrigin;
+    private @Nullable Quorum quorum;
+    private @Nullable Controller controller;
+    private boolean paused;
+    private boolean ended;
+
+    NodeProcess(SimulatedCluster cluster, SimulatedNode node, Disk disk) throws IOException {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.node = node;
+        this.clockOrigin = world.random.nextLong(-1L << 50, 1L << 50);
+        this.engine = new Lane(world, this::threadDelay, () -> cluster.invariants.afterStep(this));
+        this.control = new Lane(world, this::threadDelay, () -> {});
+        lanes.addAll(List.of(engine, control));
+        this.readers = diskLane();
+        this.maintenance = diskLane();
+        this.flusher = diskLane();
+        var threads = new StoreThreads(engine, flusher, diskLane());
+        try {
+            this.store = new WatchedStore(
+                    LogStore.open(disk, StoreConfig.tiny(node.id()), threads, world.random.split()),
+                    (journal, entry) -> cluster.invariants.onApplied(this, journal, entry));
+        } catch (IOException e) {
+            end();
+            throw e;
+        }
+        this.member = new Member(node.id(), world.random.nextLong(), store.diskId());
+        this.broker = new Engine(engineConfig(cluster.blueprint), this, store);
+        engine.repeat(TICK, broker::tick);
+        if (node.isController()) {
+            startController(cluster.blueprint);
+        }
+    }
+
+    private EngineConfig engineConfig(Blueprint blueprint) {
+        return new EngineConfig(
+                member,
+                new Address("node" + node.id(), 9092),
+                node.rack(),
+                IntStream.range(0, blueprint.voters).boxed().toList(),
+                blueprint.windowBytes,
+                blueprint.catchUpBytesPerSecond,
+                blueprint.maxProducers);
+    }
+
+    private void startController(Blueprint blueprint) {
+        var config = new ControllerConfig(0, blueprint.journalsPerNode, SILENCE_MILLIS, blueprint.graceMillis);
+        quorum = cluster.consensus.join(this);
+        controller = new Controller(config, quorum, this, control);
+        control.repeat(TICK, controller::tick);
+    }
+
+    private long threadDelay() {
+        return world.random.nextLong(5, 50);
+    }
+
+    private Lane diskLane() {
+        lanes.add(new Lane(world, node::diskDelay, () -> {}));
+        return lanes.getLast();
+    }
+
+    void receive(Member from, Message message) {
+        engine.execute(() -> {
+            if (!Trace.isHeartbeat(message)) {
+                world.note(
+                        () -> Trace.DETAIL + Trace.describe(from) + " > " + node.id() + " " + Trace.describe(message));
+            }
+            if (message instanceof ControlMessage.ToController request) {
+                onController(voter -> voter.receive(from, request));
+                if (from.node() != node.id()) {
+                    broker.heardPeer();
+                }
+            } else {
+                broker.receive(from, message);
+            }
+        });
+    }
+
+    void connectionRefused(int peer) {
+        onController(voter -> voter.connectionRefused(peer));
+    }
+
+    /** Does nothing on a node that isn't a controller. */
+    void onController(Consumer<Controller> task) {
+        Controller local = controller;
+        if (local != null) {
+            control.execute(() -> task.accept(local));
+        }
+    }
+
+    /** Passes on the controller and the journals, and then calls back. It gives up after the limit. */
+    void handOver(long limit, Runnable then) {
+        if (quorum != null) {
+            quorum.handOver();
+        }
+        long deadline = world.now() + limit;
+        engine.repeat(20 * World.MILLI, () -> {
+            broker.beginStop();
+            if (broker.hasHandedOver() || world.now() >= deadline) {
+                then.run();
+            }
+        });
+    }
+
+    void setPaused(boolean nowPaused) {
+        paused = nowPaused;
+        lanes.forEach(lane -> lane.setPaused(nowPaused));
+    }
+
+    void end() {
+        ended = true;
+        lanes.forEach(Lane::end);
+    }
+
+    boolean hasFlushedEverything() {
+        return engine.isIdle() && flusher.isIdle();
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    boolean isAwake() {
+        return !ended && !paused;
+    }
+
+    @Override
+    public void send(int to, Message message) {
+        cluster.network().send(this, to, message);
+    }
+
+    @Override
+    public Executor engine() {
+        return engine;
+    }
+
+    @Override
+    public Executor readers() {
+        return readers;
+    }
+
+    @Override
+    public Executor maintenance() {
+        return maintenance;
+    }
+
+    @Override
+    public long elapsedNanos() {
+        return clockOrigin + 1000 * world.now();
+    }
+
+    @Override
+    public void topologyChanged(Topology topology) {
+        // The simulated network finds nodes by id, and needs no addresses.
+    }
+
+    @Override
+    public void fail(String reason) {
+        node.onFailure(reason);
+    }
+}

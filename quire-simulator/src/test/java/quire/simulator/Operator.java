@@ -1,0 +1,118 @@
+package quire.simulator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import quire.model.AdminCommand;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+
+/** Changes topics, duties and the set of nodes at random, and afterwards does what a person would to tidy up. */
+final class Operator {
+    private static final int MAX_NODES = 7;
+    private static final int MAX_PARTITIONS = 14;
+
+    /** How long a journal is seen without a leader, with every node that can be running, before loss is accepted. */
+    private static final long PATIENCE = 8 * World.SECOND;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private int topics;
+    private boolean expectsLoss;
+
+    Operator(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    AdminCommand.CreateTopic newTopic() {
+        Map<String, String> settings = switch (world.random.nextInt(4)) {
+            case 0 -> Map.of(Topic.RETENTION_MS, "" + world.between(300, 6000));
+            case 1 -> Map.of(Topic.RETENTION_BYTES, "" + world.between(200, 8000));
+            default -> Map.of();
+        };
+        String name = "tenant" + world.random.nextInt(3) + ".topic" + topics++;
+        return new AdminCommand.CreateTopic(name, world.random.nextInt(1, 4), settings, world.random.nextLong());
+    }
+
+    void changeTopics() {
+        List<SimulatedPartition> partitions = cluster.partitions();
+        Topic topic = world.oneOf(partitions).topic();
+        if (world.chance(0.3) && topic.number() > 1) {
+            submit(new AdminCommand.DeleteTopic(topic.number()));
+        } else if (partitions.size() < MAX_PARTITIONS) {
+            submit(
+                    world.chance(0.6)
+                            ? newTopic()
+                            : new AdminCommand.GrowTopic(topic.number(), topic.partitionCount() + 1));
+        }
+    }
+
+    void addNode() {
+        if (cluster.nodes().size() < MAX_NODES) {
+            cluster.addNode();
+        }
+    }
+
+    void changeDuty() {
+        SimulatedNode node = world.oneOf(cluster.nodes());
+        NodeInfo.Duty duty = dutyOf(node) == NodeInfo.Duty.NORMAL
+                ? world.oneOf(List.of(NodeInfo.Duty.MAINTENANCE, NodeInfo.Duty.DECOMMISSION))
+                : NodeInfo.Duty.NORMAL;
+        submit(new AdminCommand.SetDuty(node.id(), duty));
+    }
+
+    private void submit(AdminCommand command) {
+        SimulatedNode node = world.oneOf(cluster.nodes());
+        if (node.isRunning()) {
+            world.note(() -> "OPERATOR " + command);
+            node.broker().administer(List.of(command), 1000);
+        }
+    }
+
+    private NodeInfo.Duty dutyOf(SimulatedNode node) {
+        return cluster.topology().node(node.id()) instanceof NodeInfo info ? info.duty() : NodeInfo.Duty.NORMAL;
+    }
+
+    /** Whether three other nodes and all the controllers would remain. */
+    boolean canSpare(SimulatedNode node) {
+        long others = cluster.nodes().stream()
+                .filter(other -> other != node && !other.isRetired() && dutyOf(other) != NodeInfo.Duty.DECOMMISSION)
+                .count();
+        return !node.isController() && others >= JournalRow.COPIES;
+    }
+
+    /** Disks have gone for good, so a journal may rightly wait for a command. */
+    void expectLoss() {
+        expectsLoss = true;
+    }
+
+    /** Sees decommissions through, ends maintenance, restarts what has stopped, and accepts loss if need be. */
+    void tidyUp(long healedAt) {
+        for (SimulatedNode node : cluster.nodes()) {
+            if (dutyOf(node) == NodeInfo.Duty.DECOMMISSION && canSpare(node)) {
+                if (node.replicasHeld() == 0) {
+                    node.retire();
+                }
+            } else if (dutyOf(node) != NodeInfo.Duty.NORMAL && !node.isRetired()) {
+                submit(new AdminCommand.SetDuty(node.id(), NodeInfo.Duty.NORMAL));
+            }
+            node.start();
+        }
+        if (expectsLoss && world.now() - healedAt > PATIENCE) {
+            cluster.topology().journals().stream()
+                    .filter(row -> !row.hasLeader())
+                    .forEach(row -> submit(new AdminCommand.AcceptLoss(row.id())));
+        }
+    }
+
+    Optional<String> unfinished() {
+        return cluster.nodes().stream()
+                .filter(node -> node.isRetired()
+                        ? dutyOf(node) == NodeInfo.Duty.DECOMMISSION
+                        : dutyOf(node) != NodeInfo.Duty.NORMAL)
+                .findFirst()
+                .map(node -> node + " is still in " + dutyOf(node));
+    }
+}

@@ -1,0 +1,148 @@
+package quire.simulator;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import quire.broker.AppendResult;
+import quire.broker.Outcome;
+import quire.model.Batches;
+import quire.model.Topic;
+
+/** All that was ever committed to one partition, against which every answer about it is checked. */
+final class PartitionHistory {
+    private record Batch(Attempt attempt, byte[] bytes, long endOffset, long bytesAfter) {}
+
+    private final World world;
+    private final SimulatedPartition partition;
+    private final NavigableMap<Long, Batch> batches = new TreeMap<>();
+    private final Map<Long, Integer> nextSequences = new HashMap<>();
+    private long startOffset;
+    private long nextOffset;
+    private long bytesEver;
+    private long trimAskedFor;
+    private boolean mayForgetProducers;
+
+    PartitionHistory(World world, SimulatedPartition partition) {
+        this.world = world;
+        this.partition = partition;
+    }
+
+    long startOffset() {
+        return startOffset;
+    }
+
+    long nextOffset() {
+        return nextOffset;
+    }
+
+    void onBatch(Attempt attempt, byte[] bytes) {
+        if (attempt.committed || attempt.wasRefusedForGood()) {
+            throw world.violation("%s was committed twice, or though answered with %s", attempt, attempt.result);
+        }
+        attempt.committed = true;
+        byte[] sent = attempt.toBatch();
+        if (attempt.partition != partition || !Arrays.equals(sent, 16, sent.length, bytes, 16, bytes.length)) {
+            throw world.violation("%s was changed on its way into %s", attempt, partition);
+        }
+        if (Batches.baseOffset(bytes) != nextOffset) {
+            throw world.violation("%s got offset %d, not %d", attempt, Batches.baseOffset(bytes), nextOffset);
+        }
+        checkSequence(attempt);
+        nextOffset += attempt.content.records();
+        bytesEver += bytes.length;
+        batches.put(Batches.baseOffset(bytes), new Batch(attempt, bytes.clone(), nextOffset, bytesEver));
+    }
+
+    private void checkSequence(Attempt attempt) {
+        Attempt.Content content = attempt.content;
+        if (content.producerId() >= 0 && !mayForgetProducers) {
+            int expected = nextSequences.getOrDefault(content.producerId(), 0);
+            if (content.sequence() != expected) {
+                throw world.violation(
+                        "%s was duplicated or reordered: sequence %d, not %d", attempt, content.sequence(), expected);
+            }
+            nextSequences.put(content.producerId(), expected + content.records());
+        }
+    }
+
+    void onProducersExpired() {
+        mayForgetProducers = true;
+    }
+
+    void onTrimRequest(long offset) {
+        trimAskedFor = Math.max(trimAskedFor, offset);
+    }
+
+    void onTrim(long newStart) {
+        if (newStart > nextOffset) {
+            throw world.violation("%s was trimmed to %d, beyond its end", partition, newStart);
+        }
+        if (newStart > Math.max(startOffset, trimAskedFor)) {
+            Batch last = batches.lowerEntry(newStart).getValue();
+            // Journal time is in whole milliseconds, on several clocks.
+            if (!isExpired(last, -5 * World.MILLI) && !isBeyondSizeLimit(last)) {
+                throw world.violation(
+                        "%s was trimmed early: offset %d was %d ms old, with %d bytes after it",
+                        partition,
+                        newStart - 1,
+                        (world.now() - last.attempt().sentAt) / World.MILLI,
+                        bytesEver - last.bytesAfter());
+            }
+        }
+        startOffset = Math.max(startOffset, newStart);
+    }
+
+    private boolean isExpired(Batch batch, long margin) {
+        long retentionMillis = partition.topic().retentionMillis();
+        return retentionMillis >= 0 && world.now() - batch.attempt().sentAt >= retentionMillis * World.MILLI + margin;
+    }
+
+    private boolean isBeyondSizeLimit(Batch batch) {
+        long limit = partition.topic().retentionBytes();
+        return limit >= 0 && bytesEver - batch.bytesAfter() >= limit;
+    }
+
+    /** Whether retention still has work to do here, if nothing more is written. */
+    boolean awaitsRetention(long horizon) {
+        if (startOffset == nextOffset) {
+            return false;
+        }
+        Topic topic = partition.topic();
+        long bytesAfterOldest =
+                bytesEver - batches.floorEntry(startOffset).getValue().bytesAfter();
+        return isExpired(batches.lastEntry().getValue(), -horizon)
+                || (topic.retentionBytes() >= 0 && bytesAfterOldest > topic.retentionBytes() * 9 / 8);
+    }
+
+    void checkAnswer(Attempt attempt, AppendResult result) {
+        if (attempt.committed && attempt.wasRefusedForGood()) {
+            throw world.violation("%s was committed, yet answered with %s", attempt, result);
+        }
+        if (result.outcome() == Outcome.OK) {
+            Batch batch = batches.get(result.baseOffset());
+            boolean isThere = batch != null
+                    && (batch.attempt() == attempt
+                            || (attempt.content.producerId() >= 0
+                                    && batch.attempt().content.equals(attempt.content)));
+            if (!isThere) {
+                throw world.violation("%s was acknowledged, but isn't committed at %d", attempt, result.baseOffset());
+            }
+        }
+    }
+
+    /** What was read must be the committed batches from the one that holds the offset on, without a gap. */
+    void checkRead(SimulatedNode node, long offset, List<byte[]> read) {
+        long next = offset;
+        for (byte[] bytes : read) {
+            Map.Entry<Long, Batch> expected = next < nextOffset ? batches.floorEntry(next) : null;
+            if (expected == null || !Arrays.equals(expected.getValue().bytes(), bytes)) {
+                throw world.violation(
+                        "%s served something at offset %d of %s that isn't committed", node, next, partition);
+            }
+            next = expected.getValue().endOffset();
+        }
+    }
+}

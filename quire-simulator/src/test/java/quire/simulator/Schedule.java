@@ -1,0 +1,116 @@
+package quire.simulator;
+
+import static java.time.Duration.ofMillis;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.model.AdminCommand;
+
+/**
+ * One random history of one random cluster: overlapping faults under load, recovery, then a single fault with the
+ * clock running, and at last rest. The invariants are checked all along.
+ */
+final class Schedule {
+    private static final long RESUME_LIMIT = 10 * World.SECOND;
+
+    /** Longer than the store waits before an idle checkpoint. */
+    private static final long SILENCE = 6 * World.SECOND;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final Operator operator;
+
+    private Schedule(long seed, @Nullable Consumer<String> trace) {
+        this.cluster = blueprint(seed).trace(trace).start();
+        this.world = cluster.world;
+        this.operator = new Operator(cluster);
+    }
+
+    /** Returns a digest of all that happened, or throws at the first broken promise. */
+    static long run(long seed, @Nullable Consumer<String> trace) {
+        Schedule schedule = new Schedule(seed, trace);
+        schedule.run();
+        return schedule.world.digest();
+    }
+
+    private static Blueprint blueprint(long seed) {
+        World dice = new World(~seed, null);
+        Blueprint blueprint = SimulatedCluster.withNodes(dice.oneOf(List.of(3, 3, 4, 4, 5, 6)))
+                .seed(seed)
+                .racks(dice.oneOf(List.of(0, 0, 2, 3)))
+                .grace(ofMillis(dice.between(2000, 20_000)))
+                .catchUpBytesPerSecond(dice.between(100_000, 5_000_000));
+        blueprint.voters = blueprint.nodes >= 5 && dice.chance(0.3) ? 5 : 3;
+        blueprint.networkMicros = dice.between(100, 20_000);
+        blueprint.flushMicros = dice.between(200, 20_000);
+        blueprint.windowBytes = (int) dice.between(4 << 10, 128 << 10);
+        return blueprint;
+    }
+
+    private void run() {
+        for (int topics = world.random.nextInt(1, 4); topics > 0; topics--) {
+            AdminCommand.CreateTopic topic = operator.newTopic();
+            cluster.createTopic(topic.name(), topic.partitions(), topic.settings());
+        }
+        Clients clients = new Clients(cluster);
+        Nemesis nemesis = new Nemesis(cluster, operator);
+        world.runFor(world.between(4 * World.SECOND, 20 * World.SECOND));
+        nemesis.stop();
+        recover(clients);
+        surviveOneFault(clients);
+        clients.stop();
+        recover(clients);
+        cluster.awaitNone(cluster.inspector::backlog, () -> {});
+        fallSilent();
+        cluster.inspector.audit();
+    }
+
+    private void recover(Clients clients) {
+        world.note(() -> "PHASE all faults end");
+        cluster.heal();
+        long healedAt = world.now();
+        cluster.awaitNone(
+                () -> clients.stalledSince(healedAt).or(operator::unfinished).or(cluster.inspector::unrest),
+                () -> operator.tidyUp(healedAt));
+    }
+
+    private void surviveOneFault(Clients clients) {
+        Fault fault = world.oneOf(List.of(Fault.values()));
+        SimulatedNode node = world.oneOf(cluster.nodes());
+        world.note(() -> "PHASE one fault: " + fault + " of " + node);
+        long deadline = world.now() + RESUME_LIMIT;
+        fault.strike(cluster, node);
+        // Some faults bite only after a while, so a write that slips in at once proves little.
+        world.runFor(world.between(100 * World.MILLI, 3 * World.SECOND));
+        long from = world.now();
+        if (!world.runUntil(() -> clients.stalledSince(from).isEmpty(), 100 * World.MILLI, deadline - from)) {
+            throw world.violation(
+                    "10 s after %s of %s, %s; %s",
+                    fault, node, clients.stalledSince(from).orElse(""), cluster.describe());
+        }
+    }
+
+    private void fallSilent() {
+        world.note(() -> "PHASE rest");
+        long[] last = {activity(), world.now()};
+        cluster.awaitNone(
+                () -> world.now() - last[1] >= SILENCE
+                        ? Optional.empty()
+                        : Optional.of("an idle cluster still writes, replicates or changes its metadata"),
+                () -> {
+                    operator.tidyUp(world.now());
+                    if (activity() != last[0]) {
+                        last[0] = activity();
+                        last[1] = world.now();
+                    }
+                });
+    }
+
+    private long activity() {
+        return cluster.network().replicationMessages()
+                + cluster.consensus.committed().version()
+                + cluster.nodes().stream().mapToLong(SimulatedNode::diskChanges).sum();
+    }
+}

@@ -1,0 +1,197 @@
+package quire.simulator;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+import quire.model.Topology;
+
+/** A whole cluster on one thread. Time passes only inside the methods that run it, and every step is checked. */
+public final class SimulatedCluster {
+    private static final Duration SETTLING_LIMIT = ofSeconds(60);
+
+    final Blueprint blueprint;
+    final World world;
+    final Invariants invariants;
+    final Consensus consensus;
+    final Inspector inspector;
+    private final SimulatedNetwork network;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final Map<Long, SimulatedPartition> partitions = new TreeMap<>();
+
+    public static Blueprint withNodes(int nodes) {
+        return new Blueprint(nodes);
+    }
+
+    SimulatedCluster(Blueprint blueprint) {
+        this.blueprint = blueprint;
+        this.world = new World(blueprint.seed, blueprint.trace);
+        this.invariants = new Invariants(this);
+        this.network = new SimulatedNetwork(this);
+        this.consensus = new Consensus(this);
+        this.inspector = new Inspector(this);
+        for (int i = 0; i < blueprint.nodes; i++) {
+            addNode();
+        }
+    }
+
+    public SimulatedNetwork network() {
+        return network;
+    }
+
+    /** As the controllers have committed it. */
+    public Topology topology() {
+        return consensus.committed().topology();
+    }
+
+    public SimulatedNode node(int id) {
+        return nodes.get(id);
+    }
+
+    /** Retired ones too. */
+    public List<SimulatedNode> nodes() {
+        return Collections.unmodifiableList(nodes);
+    }
+
+    public SimulatedNode addNode() {
+        SimulatedNode node = new SimulatedNode(this, nodes.size());
+        nodes.add(node);
+        node.start();
+        return node;
+    }
+
+    public SimulatedNode activeController() {
+        return node(consensus.leader());
+    }
+
+    /** Another controller takes over, and the active one finds out only later. */
+    public void deposeController() {
+        consensus.usurp();
+    }
+
+    /** Cuts it off from the other nodes. Clients still reach it. */
+    public void isolate(SimulatedNode node) {
+        nodes.stream().filter(other -> other != node).forEach(other -> network.cut(node, other));
+    }
+
+    /** Its journal's replicas are on these nodes, and only the controllers' own decisions move them. */
+    public SimulatedPartition createPartitionOn(String topic, Map<String, String> settings, List<SimulatedNode> homes) {
+        List<SimulatedNode> others =
+                nodes.stream().filter(node -> !homes.contains(node)).toList();
+        others.forEach(node -> node.setDuty(NodeInfo.Duty.MAINTENANCE));
+        SimulatedPartition partition = createTopic(topic, 1, settings).getFirst();
+        others.forEach(node -> node.setDuty(NodeInfo.Duty.NORMAL));
+        healAndSettle();
+        return partition;
+    }
+
+    public SimulatedPartition createPartition(String topic) {
+        return createTopic(topic, 1, Map.of()).getFirst();
+    }
+
+    public List<SimulatedPartition> createTopic(String name, int count, Map<String, String> settings) {
+        AdminResult result = administer(new AdminCommand.CreateTopic(name, count, settings, world.random.nextLong()));
+        if (!result.isOk()) {
+            throw world.violation("topic %s couldn't be created: %s", name, result);
+        }
+        return partitions().stream()
+                .filter(partition -> partition.topic().number() == result.value())
+                .toList();
+    }
+
+    /** Through the active controller's own node. Runs the cluster until there is an answer. */
+    public AdminResult administer(AdminCommand command) {
+        runUntil(
+                () -> consensus.leader() != JournalRow.NOBODY
+                        && activeController().isRunning(),
+                ofSeconds(10));
+        return await(activeController().broker().administer(List.of(command), 5000))
+                .getFirst();
+    }
+
+    /** Those of deleted topics too, if they were seen here before. */
+    List<SimulatedPartition> partitions() {
+        for (Topic topic : consensus.committed().catalog().topics()) {
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                if (!partitions.containsKey(topic.partitionId(index))) {
+                    partitions.put(topic.partitionId(index), new SimulatedPartition(this, topic, index));
+                }
+            }
+        }
+        return List.copyOf(partitions.values());
+    }
+
+    SimulatedPartition partition(long id) {
+        return requireNonNull(partitions.get(id));
+    }
+
+    /** How many commits the controllers have made. */
+    public long metadataVersion() {
+        return consensus.committed().version();
+    }
+
+    public Duration elapsed() {
+        return Duration.ofNanos(1000 * world.now());
+    }
+
+    public void runFor(Duration duration) {
+        world.runFor(World.micros(duration));
+    }
+
+    /** Fails unless the condition comes to hold within the limit. */
+    public void runUntil(BooleanSupplier condition, Duration limit) {
+        if (!world.runUntil(condition, World.MILLI / 10, World.micros(limit))) {
+            throw world.violation("what was awaited didn't happen in %d ms; %s", limit.toMillis(), describe());
+        }
+    }
+
+    public <T> T await(CompletableFuture<T> future) {
+        runUntil(future::isDone, ofSeconds(10));
+        return future.join();
+    }
+
+    /** Ends every fault, and starts every node that isn't retired. */
+    public void heal() {
+        network.heal();
+        consensus.setFalseFailures(0);
+        nodes.forEach(SimulatedNode::heal);
+    }
+
+    /** Heals, and runs until every replica is in sync and has every retained batch. */
+    public void healAndSettle() {
+        heal();
+        awaitNone(inspector::unrest, () -> nodes.forEach(SimulatedNode::start));
+    }
+
+    /** Runs until nothing is left to complain of, doing the chores every so often. */
+    void awaitNone(Supplier<Optional<String>> complaint, Runnable chores) {
+        BooleanSupplier content = () -> {
+            chores.run();
+            return complaint.get().isEmpty();
+        };
+        if (!world.runUntil(content, 200 * World.MILLI, World.micros(SETTLING_LIMIT))) {
+            throw world.violation(
+                    "%d s after the faults ended, %s; %s",
+                    SETTLING_LIMIT.toSeconds(), complaint.get().orElse(""), describe());
+        }
+    }
+
+    String describe() {
+        return topology().journals().stream().map(Trace::describe).collect(Collectors.joining("; "));
+    }
+}

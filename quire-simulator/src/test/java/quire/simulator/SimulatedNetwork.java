@@ -1,0 +1,162 @@
+package quire.simulator;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import quire.broker.Messages;
+import quire.controller.ControlMessage;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Message;
+
+/** Carries messages as bytes. While calm it keeps each lane of each link in order, as TCP does. */
+public final class SimulatedNetwork {
+    private static final int MAX_NODES = 64;
+    private static final int LANES = Message.Lane.values().length;
+
+    /** A message on its way. */
+    public record Envelope(int from, int to, Message message) {}
+
+    /** Keeps back the messages that match, until it is told what to do with them. */
+    public final class Hold {
+        private final Predicate<Envelope> which;
+        private final ArrayDeque<Runnable> kept = new ArrayDeque<>();
+
+        private Hold(Predicate<Envelope> which) {
+            this.which = which;
+        }
+
+        public int size() {
+            return kept.size();
+        }
+
+        /** Lets later messages pass, but goes on keeping those that it has. */
+        public void close() {
+            holds.remove(this);
+        }
+
+        public void deliverOldest() {
+            kept.remove().run();
+        }
+
+        public void deliver() {
+            close();
+            while (!kept.isEmpty()) {
+                deliverOldest();
+            }
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final long latency;
+    private final boolean[][] cut = new boolean[MAX_NODES][MAX_NODES];
+    private final long[] lastArrival = new long[MAX_NODES * MAX_NODES * LANES];
+    private final List<Hold> holds = new ArrayList<>();
+    private double loss;
+    private double duplication;
+    private double straggling;
+    private long replicationMessages;
+
+    SimulatedNetwork(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.latency = cluster.blueprint.networkMicros;
+    }
+
+    public void cutOneWay(SimulatedNode from, SimulatedNode to) {
+        world.note(() -> "FAULT " + from + " can't reach " + to);
+        cut[from.id()][to.id()] = from != to;
+    }
+
+    public void cut(SimulatedNode one, SimulatedNode other) {
+        cutOneWay(one, other);
+        cutOneWay(other, one);
+    }
+
+    public void mend(SimulatedNode one, SimulatedNode other) {
+        world.note(() -> "FAULT over: " + one + " and " + other + " reach each other");
+        cut[one.id()][other.id()] = false;
+        cut[other.id()][one.id()] = false;
+    }
+
+    /** The shares of messages that are lost, sent twice, and held up so that others overtake them. */
+    void setWeather(double newLoss, double newDuplication, double newStraggling) {
+        world.note(() ->
+                "FAULT loss %.2f, duplication %.2f, straggling %.2f".formatted(newLoss, newDuplication, newStraggling));
+        loss = newLoss;
+        duplication = newDuplication;
+        straggling = newStraggling;
+    }
+
+    /** The node still answers the controller, but doesn't learn what it commits. */
+    public Hold holdMetadataFor(SimulatedNode node) {
+        world.note(() -> "FAULT " + node + " gets no metadata");
+        return hold(envelope -> envelope.to() == node.id()
+                && (envelope.message() instanceof ControlMessage.Commit
+                        || envelope.message() instanceof ControlMessage.Backlog));
+    }
+
+    public Hold hold(Predicate<Envelope> which) {
+        holds.add(new Hold(which));
+        return holds.getLast();
+    }
+
+    /** Messages that were being held are lost. */
+    public void heal() {
+        Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
+        holds.clear();
+        setWeather(0, 0, 0);
+    }
+
+    boolean connects(int one, int other) {
+        return !cut[one][other] && !cut[other][one];
+    }
+
+    /** How many messages have been sent on the lanes for data. */
+    public long replicationMessages() {
+        return replicationMessages;
+    }
+
+    void send(NodeProcess sender, int to, Message message) {
+        int from = sender.member.node();
+        ByteWriter out = new ByteWriter();
+        message.write(out);
+        byte[] bytes = out.toArray();
+        world.absorb(Arrays.hashCode(bytes));
+        replicationMessages += message.lane() == Message.Lane.CONTROL ? 0 : 1;
+        if (cut[from][to] || (from != to && loss > 0 && world.chance(loss))) {
+            return;
+        }
+        Runnable arrival = () -> arrive(sender, to, bytes);
+        for (Hold hold : holds) {
+            if (hold.which.test(new Envelope(from, to, message))) {
+                hold.kept.add(arrival);
+                return;
+            }
+        }
+        if (from != to && duplication > 0 && world.chance(duplication)) {
+            world.after(world.between(latency, 8 * World.SECOND), arrival);
+        }
+        if (from != to && straggling > 0 && world.chance(straggling)) {
+            world.after(world.between(latency, 3 * World.SECOND), arrival);
+            return;
+        }
+        int link = (from * MAX_NODES + to) * LANES + message.lane().ordinal();
+        long delay = from == to ? 1 : world.random.nextLong(latency / 2, latency);
+        lastArrival[link] = Math.max(lastArrival[link], world.now() + delay);
+        world.after(lastArrival[link] - world.now(), arrival);
+    }
+
+    private void arrive(NodeProcess sender, int to, byte[] bytes) {
+        SimulatedNode node = cluster.node(to);
+        NodeProcess receiver = node.process();
+        if (receiver != null) {
+            receiver.receive(sender.member, Messages.read(new ByteReader(bytes)));
+        } else if (node.hasPower() && connects(sender.member.node(), to)) {
+            world.after(latency / 2, () -> sender.connectionRefused(to));
+        }
+    }
+}

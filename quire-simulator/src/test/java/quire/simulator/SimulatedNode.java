@@ -1,0 +1,289 @@
+package quire.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus;
+import quire.broker.Engine;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.NodeInfo;
+import quire.storage.SimulatedDisk;
+
+/** A machine: its disk, which lasts, and the process that runs on it, if any. Everything that can befall one is here. */
+public final class SimulatedNode {
+    private static final long HANDOVER_LIMIT = 3 * World.SECOND;
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final int id;
+    private SimulatedDisk disk = new SimulatedDisk();
+    private @Nullable NodeProcess process;
+    private boolean hasPower = true;
+    private boolean powerFailing;
+    private boolean retired;
+    private boolean diskFull;
+    private long slowDiskDelay;
+    private DiskTrouble trouble = DiskTrouble.NONE;
+
+    private enum DiskTrouble {
+        NONE,
+        /** Damaged under a running process, which may not find out until it next starts. */
+        LATENT,
+        HEALING
+    }
+
+    SimulatedNode(SimulatedCluster cluster, int id) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.id = id;
+    }
+
+    public int id() {
+        return id;
+    }
+
+    public boolean isController() {
+        return id < cluster.blueprint.voters;
+    }
+
+    public String rack() {
+        return cluster.blueprint.racks == 0 ? "" : "rack" + id % cluster.blueprint.racks;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    /** Of the process that runs now. */
+    public Engine broker() {
+        return requireNonNull(process, () -> this + " isn't running").broker;
+    }
+
+    /** How its replica of a journal stands, as operators see it. */
+    public BrokerStatus.ReplicaStatus statusOf(SimulatedPartition partition) {
+        return broker().status().replicas().stream()
+                .filter(replica -> replica.journal() == partition.journal())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    public long journalsLed() {
+        return cluster.topology().journals().stream()
+                .filter(row -> row.leader() == id)
+                .count();
+    }
+
+    public long replicasHeld() {
+        return cluster.topology().journals().stream()
+                .filter(row -> row.replicas().contains(id))
+                .count();
+    }
+
+    /** Runs the cluster until the controller has agreed. */
+    public void setDuty(NodeInfo.Duty duty) {
+        AdminResult result = cluster.administer(new AdminCommand.SetDuty(id, duty));
+        if (!result.isOk()) {
+            throw world.violation("%s couldn't be put in %s: %s", this, duty, result);
+        }
+    }
+
+    @Nullable
+    NodeProcess process() {
+        return process;
+    }
+
+    boolean hasPower() {
+        return hasPower;
+    }
+
+    /** Does nothing if it runs already, or has been retired. */
+    public void start() {
+        if (process != null || retired) {
+            return;
+        }
+        hasPower = true;
+        trouble = trouble == DiskTrouble.LATENT ? DiskTrouble.HEALING : trouble;
+        try {
+            NodeProcess started = new NodeProcess(cluster, this, disk);
+            process = started;
+            world.note(() -> this + " starts as " + Trace.describe(started.member));
+            cluster.invariants.onStart(started);
+        } catch (IOException e) {
+            onFailure(e.toString());
+        }
+    }
+
+    /** The page cache survives, and other nodes' connections are refused. */
+    public void kill() {
+        if (process != null) {
+            world.note(() -> "FAULT " + this + " ends");
+            process.end();
+            process = null;
+        }
+    }
+
+    public void restart() {
+        kill();
+        start();
+    }
+
+    /** Returns at once; the process ends when it has passed on its journals. */
+    public void stopCleanly() {
+        if (process != null) {
+            world.note(() -> "FAULT " + this + " is asked to stop");
+            process.handOver(HANDOVER_LIMIT, this::kill);
+        }
+    }
+
+    /** It never starts again. */
+    public void retire() {
+        retired = true;
+        kill();
+    }
+
+    boolean isRetired() {
+        return retired;
+    }
+
+    public void pause() {
+        if (process != null) {
+            world.note(() -> "FAULT " + this + " pauses");
+            process.setPaused(true);
+        }
+    }
+
+    public void resume() {
+        if (process != null && !process.isAwake()) {
+            world.note(() -> "FAULT over: " + this + " resumes");
+            process.setPaused(false);
+        }
+    }
+
+    /** Unflushed writes are lost or torn, and other nodes hear only silence. */
+    public void losePower() {
+        world.note(() -> "FAULT " + this + " loses power");
+        kill();
+        hasPower = false;
+        powerFailing = false;
+        disk = disk.afterPowerCut(world.random);
+    }
+
+    /** The power goes in the middle of the disk's work, if it has any in the next moment. */
+    void losePowerMidWrite() {
+        powerFailing = true;
+        disk.failAfter(world.random.nextInt(6));
+        world.after(50 * World.MILLI, () -> {
+            if (powerFailing) {
+                losePower();
+            }
+        });
+    }
+
+    /** The process gave up, or couldn't start. Only its disk can excuse that. */
+    void onFailure(String reason) {
+        world.note(() -> this + " fails: " + reason);
+        if (powerFailing) {
+            losePower();
+        } else if (diskFull || trouble != DiskTrouble.NONE) {
+            kill();
+            world.after(World.SECOND, this::start);
+        } else {
+            throw world.violation("%s failed on a sound disk: %s", this, reason);
+        }
+    }
+
+    /** Taken from under the process if one runs, as a volume's snapshot is. */
+    public SimulatedDisk copyDisk() {
+        return disk.afterPowerCut(world.random);
+    }
+
+    /** Stops the node, and gives it an old copy or an empty disk. */
+    public void replaceDisk(SimulatedDisk replacement) {
+        world.note(() -> "FAULT " + this + " gets another disk, of " + replacement.usedBytes() + " bytes");
+        kill();
+        disk = replacement.copy();
+        freeDisk();
+        trouble = DiskTrouble.HEALING;
+    }
+
+    public void wipeDisk() {
+        replaceDisk(new SimulatedDisk());
+    }
+
+    /** @param damage does it, and says what it did */
+    public void damageDisk(Function<SimulatedDisk, String> damage) {
+        String done = damage.apply(disk);
+        world.note(() -> "FAULT " + this + "'s disk: " + done);
+        trouble = DiskTrouble.LATENT;
+    }
+
+    /** Whether its disk may lack something that it once flushed. */
+    boolean hasBadDisk() {
+        return trouble != DiskTrouble.NONE;
+    }
+
+    boolean hasLatentDamage() {
+        return trouble == DiskTrouble.LATENT;
+    }
+
+    void diskHasHealed() {
+        world.note(() -> this + "'s disk has healed");
+        trouble = DiskTrouble.NONE;
+    }
+
+    /** Something else takes all but this many bytes. */
+    public void fillDisk(long bytesLeft) {
+        world.note(() -> "FAULT " + this + "'s disk has " + bytesLeft + " bytes left");
+        diskFull = true;
+        disk.setCapacity(disk.usedBytes() + bytesLeft);
+    }
+
+    public void freeDisk() {
+        disk.setCapacity(1L << 40);
+        // A write that has just failed is reported a moment later, or after a pause.
+        NodeProcess running = process;
+        if (running == null) {
+            diskFull = false;
+        } else if (diskFull) {
+            running.engine().execute(() -> diskFull = disk.freeBytes() < 1L << 30);
+        }
+    }
+
+    /** Each piece of disk work takes up to this long. Zero ends it. */
+    public void slowDisk(Duration delay) {
+        if (slowDiskDelay != World.micros(delay)) {
+            world.note(() -> "FAULT " + this + "'s disk takes " + delay.toMillis() + " ms");
+        }
+        slowDiskDelay = World.micros(delay);
+    }
+
+    long diskDelay() {
+        long most = Math.max(slowDiskDelay, cluster.blueprint.flushMicros);
+        return world.random.nextLong(most / 2, most);
+    }
+
+    /** How many writes, flushes and other changes its disk has had. */
+    public long diskChanges() {
+        return disk.changes();
+    }
+
+    /** Ends whatever ails the machine. What its disk has lost stays lost. */
+    void heal() {
+        if (powerFailing) {
+            losePower();
+        }
+        freeDisk();
+        slowDisk(Duration.ZERO);
+        resume();
+        start();
+    }
+
+    @Override
+    public String toString() {
+        return "node " + id;
+    }
+}

@@ -1,0 +1,118 @@
+package quire.simulator;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import quire.model.Entry;
+import quire.model.OffsetRange;
+import quire.storage.Replica;
+import quire.storage.Store;
+import quire.storage.StoreStats;
+
+/** Lets the invariants see each entry as it is applied, and the replicas without creating any. */
+final class WatchedStore implements Store {
+    private final Store store;
+    private final BiConsumer<Integer, Entry> onApplied;
+    private final Map<Integer, Replica> replicas = new HashMap<>();
+
+    WatchedStore(Store store, BiConsumer<Integer, Entry> onApplied) {
+        this.store = store;
+        this.onApplied = onApplied;
+        store.journals().forEach(journal -> replicas.put(journal, store.replica(journal)));
+    }
+
+    @Nullable
+    Replica existing(int journal) {
+        return replicas.get(journal);
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        store.listen(new Listener() {
+            @Override
+            public void flushed(int journal) {
+                listener.flushed(journal);
+            }
+
+            @Override
+            public void applied(int journal, Entry entry) {
+                onApplied.accept(journal, entry);
+                listener.applied(journal, entry);
+            }
+
+            @Override
+            public void damaged(int journal, OffsetRange range) {
+                listener.damaged(journal, range);
+            }
+
+            @Override
+            public void failed(IOException cause) {
+                listener.failed(cause);
+            }
+        });
+    }
+
+    @Override
+    public Replica replica(int journal) {
+        return replicas.computeIfAbsent(journal, store::replica);
+    }
+
+    @Override
+    public void drop(int journal) {
+        replicas.remove(journal);
+        store.drop(journal);
+    }
+
+    @Override
+    public long diskId() {
+        return store.diskId();
+    }
+
+    @Override
+    public long clusterId() {
+        return store.clusterId();
+    }
+
+    @Override
+    public void joinCluster(long clusterId) {
+        store.joinCluster(clusterId);
+    }
+
+    @Override
+    public Set<Integer> journals() {
+        return store.journals();
+    }
+
+    @Override
+    public void flush() {
+        store.flush();
+    }
+
+    @Override
+    public void tick(long nowMillis) {
+        store.tick(nowMillis);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return store.isBacklogged();
+    }
+
+    @Override
+    public Space space() {
+        return store.space();
+    }
+
+    @Override
+    public StoreStats stats() {
+        return store.stats();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+}

@@ -1,0 +1,112 @@
+package quire.simulator;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The simulation's clock, its dice, and the queue of all that is yet to happen. Times are in microseconds. */
+final class World {
+    static final long MILLI = 1000;
+    static final long SECOND = 1000 * MILLI;
+
+    private record Event(long time, long sequence, Runnable action) implements Comparable<Event> {
+        @Override
+        public int compareTo(Event other) {
+            return time != other.time ? Long.compare(time, other.time) : Long.compare(sequence, other.sequence);
+        }
+    }
+
+    final SplittableRandom random;
+    private final long seed;
+    private final @Nullable Consumer<String> trace;
+    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private long now;
+    private long sequence;
+    private long digest;
+    private @Nullable AssertionError violation;
+
+    World(long seed, @Nullable Consumer<String> trace) {
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+        this.trace = trace;
+    }
+
+    static long micros(Duration duration) {
+        return duration.toNanos() / 1000;
+    }
+
+    long now() {
+        return now;
+    }
+
+    void after(long delay, Runnable action) {
+        events.add(new Event(now + delay, sequence++, action));
+    }
+
+    void runFor(long duration) {
+        long end = now + duration;
+        while (!events.isEmpty() && events.element().time() <= end) {
+            Event event = events.remove();
+            now = event.time();
+            absorb(now);
+            event.action().run();
+            // A future may have swallowed it.
+            if (violation != null) {
+                throw violation;
+            }
+        }
+        now = end;
+    }
+
+    /** Returns false if the condition, which is looked at once an interval, didn't hold within the limit. */
+    boolean runUntil(BooleanSupplier condition, long interval, long limit) {
+        for (long end = now + limit; !condition.getAsBoolean(); runFor(interval)) {
+            if (now >= end) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Spread evenly over the orders of magnitude, since races hide at every scale. */
+    long between(long least, long most) {
+        return (long) (least * Math.pow((double) most / least, random.nextDouble()));
+    }
+
+    boolean chance(double probability) {
+        return random.nextDouble() < probability;
+    }
+
+    <T> T oneOf(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+
+    void absorb(long value) {
+        digest = 31 * digest + value;
+    }
+
+    /** Differs between two runs that differ in any event's time or any message's bytes. */
+    long digest() {
+        return digest;
+    }
+
+    void note(Supplier<String> text) {
+        if (trace != null) {
+            trace.accept("%10.6f  %s".formatted((double) now / SECOND, text.get()));
+        }
+    }
+
+    /** Ends the run. Throw what it returns. */
+    AssertionError violation(String format, @Nullable Object... arguments) {
+        if (violation == null) {
+            violation = new AssertionError(
+                    "%s (seed %d, at %.6f s)".formatted(format.formatted(arguments), seed, (double) now / SECOND));
+        }
+        return violation;
+    }
+}

@@ -1,0 +1,86 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quire.model.NodeInfo;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+
+class BalanceTest {
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(6).racks(3).journalsPerNode(4).start();
+    private final List<SimulatedPartition> partitions = cluster.createTopic("events", 48, Map.of());
+    private final SimulatedNode last = cluster.node(5);
+
+    @Test
+    void journalsAreSpreadOverNodesAndRacks() {
+        assertThat(cluster.nodes()).allMatch(node -> node.journalsLed() == 4 && node.replicasHeld() == 12);
+        assertThat(partitions)
+                .allMatch(partition -> partition.replicas().stream()
+                                .map(SimulatedNode::rack)
+                                .distinct()
+                                .count()
+                        == 3);
+    }
+
+    @Test
+    void aLostNodesJournalsAllMoveInOneCommitAndToSeveralNodes() {
+        cluster.healAndSettle();
+        var led = partitions.stream()
+                .filter(partition -> partition.leader() == last)
+                .toList();
+        long version = cluster.metadataVersion();
+
+        last.kill();
+        cluster.runUntil(() -> cluster.metadataVersion() > version, ofSeconds(1));
+
+        assertThat(last.journalsLed()).isZero();
+        assertThat(led.stream().map(SimulatedPartition::leader).distinct()).hasSizeGreaterThan(2);
+    }
+
+    @Test
+    void aRestartedNodeGetsItsShareBackAndThenNothingMoves() {
+        last.restart();
+        cluster.runFor(ofSeconds(15));
+        long version = cluster.metadataVersion();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(cluster.nodes()).allMatch(node -> node.journalsLed() >= 3 && node.journalsLed() <= 5);
+        assertThat(cluster.metadataVersion()).isEqualTo(version);
+    }
+
+    @Test
+    void aFlappingNodeIsHeldBackForLonger() {
+        for (int flaps = 0; flaps < 4; flaps++) {
+            last.restart();
+            cluster.runFor(ofSeconds(1));
+            cluster.runUntil(() -> last.journalsLed() > 0, ofSeconds(30));
+        }
+
+        last.restart();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(last.journalsLed()).isZero();
+    }
+
+    @Test
+    void aNodeInMaintenanceKeepsItsReplicasButHoldsNothingUp() {
+        last.setDuty(NodeInfo.Duty.MAINTENANCE);
+        cluster.runFor(ofSeconds(2));
+
+        assertThat(last.replicasHeld()).isEqualTo(12);
+        assertThat(partitions).noneMatch(partition -> partition.inSync().contains(last));
+    }
+
+    @Test
+    void aNewNodeIsGivenReplicasAndLeaderships() {
+        var newcomer = cluster.addNode();
+
+        cluster.runUntil(() -> newcomer.replicasHeld() >= 7 && newcomer.journalsLed() >= 2, ofSeconds(30));
+    }
+}

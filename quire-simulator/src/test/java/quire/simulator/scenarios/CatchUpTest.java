@@ -1,0 +1,106 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.broker.BrokerStatus;
+import quire.model.NodeInfo;
+import quire.simulator.Attempt;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+
+/** The simulated stores keep only 16 KiB in journal order, so a replica that misses more must copy partitions. */
+class CatchUpTest extends OneJournalStory {
+    private static final int BYTES_PER_SECOND = 500_000;
+
+    CatchUpTest() {
+        super(SimulatedCluster.withNodes(6).catchUpBytesPerSecond(BYTES_PER_SECOND));
+    }
+
+    private long bytesCopiedBy(SimulatedNode node) {
+        return node.broker().status().counters().copiedBytes();
+    }
+
+    private List<String> consumeAllFrom(SimulatedNode node) {
+        orders.replicas().stream()
+                .filter(other -> other != node)
+                .forEach(other -> other.setDuty(NodeInfo.Duty.MAINTENANCE));
+        cluster.runUntil(() -> orders.leader() == node, ofSeconds(5));
+        return orders.consumeAll();
+    }
+
+    @Test
+    void aReplicaThatMissedLittleIsFedFromTheTail() {
+        c.kill();
+        var written = orders.fill(5);
+
+        cluster.healAndSettle();
+
+        assertThat(bytesCopiedBy(c)).isZero();
+        assertThat(consumeAllFrom(c)).isEqualTo(written);
+    }
+
+    @Test
+    void aReplicaThatMissedMuchCopiesOnlyWhatItLacks() {
+        orders.fill(200);
+        cluster.runFor(ofSeconds(6));
+        c.kill();
+        orders.fill(100);
+
+        cluster.healAndSettle();
+
+        assertThat(bytesCopiedBy(c)).isBetween(100L * 500, 101L * 600);
+        assertThat(consumeAllFrom(c)).hasSize(300);
+    }
+
+    @Test
+    void whatWasTrimmedMeanwhileIsNotCopied() {
+        c.wipeDisk();
+        orders.fill(100);
+        cluster.await(orders.trimVia(a, 90));
+
+        cluster.healAndSettle();
+
+        assertThat(bytesCopiedBy(c)).isBetween(10L * 500, 10L * 600);
+    }
+
+    @Test
+    void aCopiedReplicaKnowsTheProducersThatItNeverSaw() {
+        c.wipeDisk();
+        var payment = Attempt.Content.idempotent("paid", 7, 0);
+        orders.produce(payment).awaitAcknowledged();
+        orders.fill(100);
+        cluster.healAndSettle();
+        consumeAllFrom(c);
+
+        assertThat(orders.produce(payment).awaitAcknowledged()).isZero();
+    }
+
+    @Test
+    void copyingKeepsToItsBudgetAndStartsAgainAfterAPowerCut() {
+        c.wipeDisk();
+        var written = orders.fill(5000);
+        c.start();
+        cluster.runFor(ofSeconds(1));
+        assertThat(c.statusOf(orders).role()).isEqualTo(BrokerStatus.Role.COPYING);
+        assertThat(bytesCopiedBy(c)).isBetween(1L, BYTES_PER_SECOND + (1L << 20));
+
+        c.losePower();
+        cluster.healAndSettle();
+
+        assertThat(consumeAllFrom(c)).isEqualTo(written);
+    }
+
+    @Test
+    void aJournalThatCannotCommitWithoutTheReplicaIsNotHeldToTheBudget() {
+        c.wipeDisk();
+        orders.fill(5000);
+        b.kill();
+
+        c.start();
+
+        cluster.runUntil(() -> orders.inSync().contains(c), ofSeconds(2));
+    }
+}

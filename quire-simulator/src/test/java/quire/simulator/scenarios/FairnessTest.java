@@ -1,0 +1,62 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quire.simulator.Attempt;
+import quire.simulator.SimulatedCluster;
+
+class FairnessTest {
+    @Test
+    void aQuietTenantWaitsBehindOneWindowNotBehindAHotTenantsBacklog() {
+        var cluster = SimulatedCluster.withNodes(3).start();
+        var hot = cluster.createTopic("hot.events", 3, Map.of()).getFirst();
+        var quiet = cluster.createTopic("quiet.events", 3, Map.of()).getFirst();
+        assertThat(quiet.journal()).isEqualTo(hot.journal());
+
+        var backlog = IntStream.range(0, 1000)
+                .mapToObj(_ -> hot.produce("x".repeat(1000)))
+                .toList();
+        cluster.runFor(ofMillis(100));
+        var single = quiet.produce("hello");
+
+        single.awaitAcknowledged();
+        assertThat(single.latency()).isLessThan(ofMillis(20));
+        assertThat(backlog.stream().filter(Attempt::isAnswered).count()).isLessThan(600);
+    }
+
+    @Test
+    void twoHotTenantsGetEqualBytesWhateverTheirBacklogs() {
+        var cluster = SimulatedCluster.withNodes(3).start();
+        var first = cluster.createTopic("first.events", 3, Map.of()).getFirst();
+        var second = cluster.createTopic("second.events", 3, Map.of()).getFirst();
+
+        var many = IntStream.range(0, 1000)
+                .mapToObj(_ -> first.produce("x".repeat(1000)))
+                .toList();
+        var few = IntStream.range(0, 200)
+                .mapToObj(_ -> second.produce("x".repeat(1000)))
+                .toList();
+        few.getLast().awaitAcknowledged();
+
+        assertThat(many.stream().filter(Attempt::wasAcknowledged).count()).isBetween(180L, 230L);
+    }
+
+    @Test
+    void producersBeyondTheLimitAreForgottenButMayGoOn() {
+        var cluster = SimulatedCluster.withNodes(3).maxProducers(16).start();
+        var events = cluster.createPartition("events");
+
+        IntStream.range(0, 100)
+                .forEach(id -> events.produce(Attempt.Content.idempotent("hello", id, 0))
+                        .awaitAcknowledged());
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(events.replicas()).allMatch(node -> node.statusOf(events).producers() <= 16);
+        events.produce(Attempt.Content.idempotent("again", 0, 1)).awaitAcknowledged();
+    }
+}

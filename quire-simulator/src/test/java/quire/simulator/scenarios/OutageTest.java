@@ -1,0 +1,122 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Message;
+import quire.simulator.SimulatedNode;
+
+/** When every member has restarted, no single disk can be believed. */
+class OutageTest extends OneJournalStory {
+    private void cutAllPower() {
+        List.of(a, b, c).forEach(SimulatedNode::losePower);
+    }
+
+    private void assertItKeepsWaiting() {
+        cluster.runFor(ofSeconds(15));
+        assertThat(orders.row().hasLeader()).isFalse();
+    }
+
+    @Test
+    void aPowerCutOfEveryNodeLosesNothingThatWasAcknowledged() {
+        var saved = orders.fill(60);
+
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        cluster.healAndSettle();
+
+        assertThat(orders.consumeAll()).isEqualTo(saved);
+    }
+
+    @Test
+    void anOldDiskThatStartsFirstWaitsForASecondAndLosesToIt() {
+        var old = a.copyDisk();
+        orders.produce("paid").awaitAcknowledged();
+        cutAllPower();
+
+        a.replaceDisk(old);
+        a.start();
+        assertItKeepsWaiting();
+        b.start();
+
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void anEmptyDiskIsNoWitnessUntilAllHaveAnswered() {
+        orders.produce("paid").awaitAcknowledged();
+        cutAllPower();
+
+        a.wipeDisk();
+        a.start();
+        b.start();
+        assertItKeepsWaiting();
+        c.start();
+
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void aLongerLogOfAnEarlierEpochLosesToAShorterOfALaterOne() {
+        var toFollowers = cluster.network()
+                .hold(sent -> sent.from() == a.id() && sent.message().lane() == Message.Lane.DATA);
+        IntStream.range(0, 5).forEach(_ -> orders.produce("stranded"));
+        cluster.runFor(ofMillis(100));
+        toFollowers.close();
+        var old = a.copyDisk();
+        a.kill();
+        orders.awaitLeaderOtherThan(a);
+        orders.produce("paid").awaitAcknowledged();
+        cluster.healAndSettle();
+        cutAllPower();
+
+        a.replaceDisk(old);
+        a.start();
+        c.start();
+
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void onlyAnOperatorCanAcceptLoss() {
+        orders.produce("paid").awaitAcknowledged();
+        c.kill();
+        orders.awaitInSync(a, b);
+        orders.produce("lost").awaitAcknowledged();
+        a.wipeDisk();
+        b.wipeDisk();
+        cluster.heal();
+        assertItKeepsWaiting();
+        assertThat(c.statusOf(orders).waitingFor()).contains("accept-loss");
+
+        assertThat(cluster.administer(new AdminCommand.AcceptLoss(orders.journal())))
+                .isEqualTo(AdminResult.OK);
+        cluster.healAndSettle();
+        orders.produce("shipped").awaitAcknowledged();
+
+        assertThat(orders.consumeAll()).containsExactly("paid", "shipped");
+    }
+
+    @Test
+    void lossIsNotAcceptedWhileThereIsALeader() {
+        assertThat(cluster.administer(new AdminCommand.AcceptLoss(orders.journal()))
+                        .code())
+                .isEqualTo(AdminResult.Code.INVALID);
+    }
+
+    @Test
+    void aNodeTurnsClientsAwayUntilItIsRegistered() {
+        cluster.nodes().forEach(SimulatedNode::kill);
+
+        a.start();
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(a.broker().standing().admitsClients()).isFalse();
+        assertThat(orders.ledBy(a)).isNull();
+    }
+}
