@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.broker.Standing;
 import quire.model.Change;
 import quire.model.Topic;
 
@@ -167,6 +168,17 @@ class FetchTest {
         assertThat(firstError(response)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         assertThat(partitions(response).getFirst().currentLeader().leaderId()).isEqualTo(2);
         assertThat(response.nodeEndpoints().find(2).port()).isEqualTo(1234);
+    }
+
+    @Test
+    void anAdriftNodeKeepsItsConsumersOnlyWhileItCanConfirmThatItLeads() {
+        node.broker.setStanding(Standing.ADRIFT);
+        producer.send(fetch(topic, 0).setMaxWaitMs(100));
+        assertThat(firstError(producer.receive(FetchResponseData.class))).isEqualTo(Errors.NONE);
+
+        node.broker.confirmed = CompletableFuture.completedFuture(false);
+        consumer.send(fetch(topic, 0));
+        assertThat(firstError(reply())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Test

@@ -18,6 +18,7 @@ import java.util.Locale;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.kafka.KafkaStats;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -39,10 +40,11 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(NodeReport report, ClusterState cluster) {
+    static Response scrape(NodeReport report, KafkaStats clients, ClusterState cluster) {
         var metrics = new Metrics();
         try {
             metrics.node(report);
+            metrics.clients(clients);
             metrics.traffic(report.engine());
             metrics.acknowledgements(report.engine().counters());
             metrics.replication(report.engine().counters());
@@ -68,6 +70,20 @@ final class Metrics {
             flag("quire.controller.leading", report.leadsQuorum(), "1 if this controller leads the others.");
             gauge("quire.controller.term", quorum.term(), "Rises with each election among the controllers.");
         }
+    }
+
+    private void clients(KafkaStats clients) {
+        gauge("quire.client.connections", clients.connections(), "Open connections from Kafka clients.");
+        gauge("quire.client.paused.connections", clients.pausedConnections(), "Waiting for memory that others hold.");
+        counter("quire.client.dropped.connections", clients.droppedConnections(), "Closed for bad input or silence.");
+        gauge("quire.client.parked.fetches", clients.parkedFetches(), "Long polls waiting for messages.");
+        counter("quire.client.requests", clients.requests(), "Requests started.");
+        String moved = "Moved over clients' connections.";
+        counter("quire.client.bytes", clients.bytesIn(), moved, "direction", "in");
+        counter("quire.client.bytes", clients.bytesOut(), moved, "direction", "out");
+        String held = "Memory charged for requests being served and replies being sent.";
+        gauge("quire.client.held.bytes", clients.heldRequestBytes(), held, "purpose", "requests");
+        gauge("quire.client.held.bytes", clients.heldReplyBytes(), held, "purpose", "replies");
     }
 
     private void traffic(BrokerStatus engine) {

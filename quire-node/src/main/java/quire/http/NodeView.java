@@ -5,6 +5,7 @@ import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
+import quire.kafka.KafkaStats;
 import quire.model.Address;
 import quire.quorum.QuorumStatus;
 import quire.storage.StoreStats;
@@ -19,6 +20,8 @@ public interface NodeView {
     Optional<QuorumStatus> quorum();
 
     StoreStats storage();
+
+    KafkaStats clients();
 
     /** By node id. They are all that a node knows of its cluster until one of them has answered. */
     SortedMap<Integer, Address> controllers();

@@ -27,7 +27,8 @@ final class Routes {
             case "GET /health/live" -> NodeReport.of(node).thenApply(_ -> Response.text(Response.OK, "live"));
             case "GET /health/ready" -> NodeReport.of(node).thenApply(Routes::readiness);
             case "GET /metrics" ->
-                slowly(() -> Metrics.scrape(report(), node.broker().cluster()));
+                slowly(() ->
+                        Metrics.scrape(report(), node.clients(), node.broker().cluster()));
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));

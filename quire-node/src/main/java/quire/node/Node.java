@@ -21,6 +21,7 @@ import quire.http.HttpServer;
 import quire.http.NodeView;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
+import quire.kafka.KafkaStats;
 import quire.kafka.QuorumView;
 import quire.model.Address;
 import quire.quorum.QuorumStatus;
@@ -53,6 +54,9 @@ public final class Node implements NodeView {
                         config.bindHost(), config.address().port())
                 .withTopicDefaults(
                         settings.get(Settings.TOPICS_AUTO_CREATE), settings.get(Settings.TOPICS_DEFAULT_PARTITIONS));
+        if (settings.get(Settings.CLIENT_THREADS) > 0) {
+            kafkaConfig = kafkaConfig.withThreads(settings.get(Settings.CLIENT_THREADS));
+        }
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers());
         this.http = HttpServer.start(config.bindHost(), config.address().httpPort(), this);
@@ -128,6 +132,11 @@ public final class Node implements NodeView {
     @Override
     public Optional<QuorumStatus> quorum() {
         return Optional.ofNullable(voter).map(local -> local.quorum().status());
+    }
+
+    @Override
+    public KafkaStats clients() {
+        return kafka.stats();
     }
 
     @Override

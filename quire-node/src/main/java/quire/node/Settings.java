@@ -45,6 +45,14 @@ public final class Settings {
             "How many journals the cluster spreads its partitions over; 0 goes by the number of nodes. Partitions stay"
                     + " where they were put, so set it to ten for each node that you expect to have."));
 
+    public static final Setting<Integer> CLIENT_THREADS = define(Setting.integer(
+            "clients.threads",
+            0,
+            0,
+            64,
+            "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. Where many nodes"
+                    + " share a machine, one costs the least."));
+
     public static final Setting<Boolean> TOPICS_AUTO_CREATE = define(Setting.flag(
             "topics.auto.create",
             false,

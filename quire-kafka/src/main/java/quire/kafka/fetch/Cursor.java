@@ -24,6 +24,8 @@ final class Cursor {
 
     boolean queued;
     boolean forgotten;
+    /** Set by a {@link LeadershipAudit}, until the client has been told. */
+    boolean leaderInDoubt;
     /** Its part of the reply being put together. */
     @Nullable
     Portion portion;

@@ -134,6 +134,11 @@ final class Poll implements Runnable {
         if (cursor.portion != null && cursor.portion.error != Errors.NONE) {
             return;
         }
+        if (cursor.leaderInDoubt) {
+            cursor.leaderInDoubt = false;
+            fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+            return;
+        }
         switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {
             case Location.Here here -> examine(cursor, here);
             case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
@@ -143,7 +148,7 @@ final class Poll implements Runnable {
 
     private void examine(Cursor cursor, Location.Here here) {
         session.watches.attach(cursor, here.topic(), here.index()).arm();
-        // Had the leadership or the topic changed before the watch was attached, the news would be in the mailbox.
+        // If the leadership or the topic has changed since it was located, that news is still in the mailbox.
         long start = here.startOffset();
         long next = here.nextOffset();
         boolean noNews = cursor.offset == next && next == cursor.toldNextOffset && start == cursor.toldStartOffset;

@@ -32,6 +32,7 @@ final class Session implements Endpoint {
     final Directory directory;
     final Watches watches;
     private final AtomicLong spareCursors;
+    private final LeadershipAudit audit = new LeadershipAudit();
     private Map<PartitionRef, Cursor> cursors = new HashMap<>(2);
     /** The cursors that may have something to report, longest waiting first. */
     private Queue<Cursor> queue = new ArrayDeque<>(2);
@@ -76,6 +77,7 @@ final class Session implements Endpoint {
         }
         poll = new Poll(this, exchange, request, id, full, affordable);
         poll.start();
+        audit.runIfDue(directory.broker(), cursors.values(), exchange.loop());
     }
 
     private Errors checkContinuation(FetchRequestData request) {

@@ -24,7 +24,7 @@ final class Watches {
     /** One partition's cursors. */
     static final class Watch implements Runnable {
         final long partitionId;
-        private final int journal;
+        final int journal;
         private @Nullable Cursor first;
         /** Set by a cursor that has caught up, and cleared by the next commit, so that a burst posts it once. */
         private volatile boolean armed;

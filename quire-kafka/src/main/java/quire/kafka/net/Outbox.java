@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A connection's requests in the order that they came, and their replies on the way to the socket. */
 final class Outbox {
-    /** No more requests start while the client has this much to read. */
+    /** No more requests start while the client has this much to read, or anything at all once memory has run out. */
     private static final int BACKLOG_BYTES = 256 << 10;
 
     private final Channel channel;
@@ -100,7 +100,8 @@ final class Outbox {
     }
 
     boolean isBacklogged() {
-        return encodedBytes > BACKLOG_BYTES;
+        return encodedBytes > BACKLOG_BYTES
+                || (bytesInSocket > 0 && loop.replies().isExhausted());
     }
 
     boolean isEmpty() {
