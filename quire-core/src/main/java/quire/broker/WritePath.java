@@ -1,6 +1,7 @@
 package quire.broker;
 
 import java.util.ArrayDeque;
+import java.util.Objects;
 import quire.model.Batches;
 import quire.model.Entry;
 import quire.model.Payload;
@@ -63,28 +64,40 @@ final class WritePath {
     private void admit(Write write) {
         if (node.cluster().catalog().isDeleted(write.topic().number())) {
             journal.refuse(write, Outcome.DELETED);
-        } else if (leader.awaitsFullDisk()) {
-            // A repeat must not be told that it was never appended.
-            if (sequencer.judge(
-                            write.partitionId(), write.batch(), write.topic().isReborn())
-                    instanceof Sequencer.Repeat(long baseOffset)) {
-                await(write, baseOffset);
-            } else {
-                journal.refuse(write, Outcome.DISK_FULL);
-            }
-        } else {
-            switch (sequencer.judge(
-                    write.partitionId(), write.batch(), write.topic().isReborn())) {
-                case Sequencer.Fresh(long baseOffset) -> append(write, baseOffset);
-                case Sequencer.Repeat(long baseOffset) -> await(write, baseOffset);
-                case Sequencer.Refusal refusal ->
-                    journal.refuse(
-                            write,
-                            refusal == Sequencer.Refusal.STALE_EPOCH
-                                    ? Outcome.STALE_PRODUCER_EPOCH
-                                    : Outcome.OUT_OF_ORDER_SEQUENCE);
-            }
+            return;
         }
+        // Repeats are answered even on a full disk: they must not be told that they were never appended.
+        switch (sequencer.judge(
+                write.partitionId(), write.batch(), write.topic().isReborn())) {
+            case Sequencer.Repeat(long baseOffset) -> await(write, baseOffset);
+            case Sequencer.OldRepeat(long latestOffset) -> answerFromLog(write, latestOffset);
+            case Sequencer.Verdict _ when leader.awaitsFullDisk() -> journal.refuse(write, Outcome.DISK_FULL);
+            case Sequencer.Fresh(long baseOffset) -> append(write, baseOffset);
+            case Sequencer.Refusal refusal ->
+                journal.refuse(
+                        write,
+                        refusal == Sequencer.Refusal.STALE_EPOCH
+                                ? Outcome.STALE_PRODUCER_EPOCH
+                                : Outcome.OUT_OF_ORDER_SEQUENCE);
+        }
+    }
+
+    /** What it finds is committed, so the answer holds even if this node has stopped leading by then. */
+    private void answerFromLog(Write write, long latestOffset) {
+        LedJournal led = Objects.requireNonNull(journal.leadership());
+        long startOffset = led.startOffset(write.partitionId());
+        OriginalSearch.Reader reader = (offset, bytes) -> led.read(write.topic(), write.partition(), offset, bytes);
+        new OriginalSearch(write.batch(), startOffset, reader)
+                .backFrom(latestOffset)
+                .whenCompleteAsync(
+                        (original, failure) -> {
+                            if (failure == null && original.isPresent()) {
+                                write.done().accept(new AppendResult(Outcome.OK, original.getAsLong(), startOffset));
+                            } else {
+                                node.refuse(write, failure == null ? Outcome.OUT_OF_ORDER_SEQUENCE : Outcome.TIMED_OUT);
+                            }
+                        },
+                        node.host().engine());
     }
 
     private void append(Write write, long baseOffset) {

@@ -39,6 +39,18 @@ record ProducerHistory(short epoch, long position, long timeMillis, long[] batch
         return NOT_SEEN;
     }
 
+    /**
+     * If the batch comes before all that are remembered, the highest base offset that an earlier copy of it can have.
+     * Otherwise {@link #NOT_SEEN}.
+     */
+    long latestOffsetOfForgotten(byte[] batch) {
+        int recordsBefore = ((int) (batches[0] >>> 32) - Batches.baseSequence(batch)) & Integer.MAX_VALUE;
+        boolean mayBeForgotten = batches.length == 2 * BATCHES_KEPT
+                && recordsBefore >= Batches.recordCount(batch)
+                && recordsBefore <= Math.min(batches[1], Integer.MAX_VALUE / 2);
+        return mayBeForgotten ? batches[1] - recordsBefore : NOT_SEEN;
+    }
+
     /** Sequences wrap to zero after the largest int. */
     int nextSequence() {
         long last = batches[batches.length - 2];

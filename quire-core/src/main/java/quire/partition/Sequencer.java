@@ -22,6 +22,9 @@ public final class Sequencer {
 
     public record Repeat(long baseOffset) implements Verdict {}
 
+    /** Older than the batches that are remembered. Only the log can tell where its original is, at or before an offset. */
+    public record OldRepeat(long latestOffset) implements Verdict {}
+
     public enum Refusal implements Verdict {
         OUT_OF_ORDER,
         STALE_EPOCH
@@ -92,7 +95,11 @@ public final class Sequencer {
         if (original != ProducerHistory.NOT_SEEN) {
             return new Repeat(original);
         }
-        return sequence == history.nextSequence() ? fresh : Refusal.OUT_OF_ORDER;
+        if (sequence == history.nextSequence()) {
+            return fresh;
+        }
+        long latestOffset = history.latestOffsetOfForgotten(batch);
+        return latestOffset == ProducerHistory.NOT_SEEN ? Refusal.OUT_OF_ORDER : new OldRepeat(latestOffset);
     }
 
     public void appended(Entry entry, Payload.Batch batch) {

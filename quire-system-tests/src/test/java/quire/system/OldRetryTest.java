@@ -1,0 +1,81 @@
+package quire.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.recorder.RawConnection;
+
+/** What a stock Java producer does after a failover: see journal/retry-older-than-five-batches.md. */
+class OldRetryTest {
+    private static final String TOPIC = "shop.orders";
+    private static final long SLOW_PRODUCER = 1;
+    private static final long BUSY_PRODUCER = 2;
+
+    @RegisterExtension
+    final TestCluster cluster = TestCluster.ofNodes(3);
+
+    @Test
+    void aRetryGetsItsOriginalOffsetHoweverManyBatchesHaveOvertakenIt() {
+        cluster.createTopic(TOPIC, 1);
+        NodeProcess leader = cluster.leaderOf(TOPIC, 0);
+        List<Long> offsets = new ArrayList<>();
+        try (var connection = new RawConnection(leader.host(), leader.port())) {
+            for (int sequence = 0; sequence < 20; sequence++) {
+                offsets.add(offsetOf(connection, SLOW_PRODUCER, sequence, 1));
+                offsetOf(connection, BUSY_PRODUCER, 50 * sequence, 50);
+            }
+
+            for (int sequence = 0; sequence < 20; sequence++) {
+                assertThat(offsetOf(connection, SLOW_PRODUCER, sequence, 1)).isEqualTo(offsets.get(sequence));
+            }
+            assertThat(send(connection, SLOW_PRODUCER, 3, 2).errorCode())
+                    .as("the answer to a batch with old sequences that was never sent")
+                    .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+            assertThat(offsetOf(connection, SLOW_PRODUCER, 20, 1))
+                    .as("nothing was appended twice")
+                    .isEqualTo(20 * 51);
+        }
+    }
+
+    private static long offsetOf(RawConnection connection, long producer, int sequence, int count) {
+        PartitionProduceResponse answer = send(connection, producer, sequence, count);
+        assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.NONE);
+        return answer.baseOffset();
+    }
+
+    /** Sends until the answer is final, as a producer would. */
+    private static PartitionProduceResponse send(RawConnection connection, long producer, int sequence, int count) {
+        SimpleRecord[] messages = Stream.generate(() -> new SimpleRecord(new byte[1000]))
+                .limit(count)
+                .toArray(SimpleRecord[]::new);
+        var batch = MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, messages);
+        var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1500);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(TOPIC)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
+        List<PartitionProduceResponse> answers = new ArrayList<>();
+        Await.until("the batch is answered", Duration.ofSeconds(30), () -> {
+            var response = connection.ask(request, 9, new ProduceResponseData()).orElseThrow();
+            answers.add(
+                    response.responses().iterator().next().partitionResponses().getFirst());
+            return !(Errors.forCode(answers.getLast().errorCode()).exception() instanceof RetriableException);
+        });
+        return answers.getLast();
+    }
+}
