@@ -71,8 +71,8 @@ final class DemoScript implements Progress {
                 Load          %,d messages of 1 KB a second, in %,d requests a second
                 Quiet p99     %.1f ms to the acknowledgement and %.1f ms to the consumer, in the median second before the kill
                 Hot p99       %.1f ms to the consumer, likewise
-                Node killed   the longest that any write waited was %.2f s
-                Node back     in sync %.1f s after it was started
+                Node killed   the longest wait of the writes that finished while it was down was %.2f s
+                Node back     in sync %.1f s after it was started; meanwhile and afterwards the longest wait was %.2f s
                 Messages      %s""",
                 setup.nodes(),
                 setup.partitions(),
@@ -84,11 +84,16 @@ final class DemoScript implements Progress {
                 median(calm, Second::quietAckP99Ms),
                 median(calm, Second::quietEndToEndP99Ms),
                 median(calm, Second::hotEndToEndP99Ms),
-                report.result().longestStallMs() / 1e3,
+                longestWaitSeconds(timeline.subList(KILL_AFTER, RESTART_AFTER)),
                 rejoinSeconds,
+                longestWaitSeconds(timeline.subList(RESTART_AFTER, timeline.size())),
                 report.verdict().clean()
                         ? report.verdict().summary() + ": none lost, repeated, reordered or changed"
                         : report.verdict().summary());
+    }
+
+    private static double longestWaitSeconds(List<Second> seconds) {
+        return seconds.stream().mapToDouble(Second::maxAckMs).max().orElse(0) / 1e3;
     }
 
     private static double median(List<Second> seconds, ToDoubleFunction<Second> figure) {
