@@ -14,7 +14,7 @@ import quire.system.Processes;
  */
 final class Network {
     static final int PORT = 9092;
-    private static final String SUBNET = "10.77.0.";
+    private static final String SUBNET = "10.213.0.";
     private static final String CLIENTS = SUBNET + 254;
 
     private final Path directory;
