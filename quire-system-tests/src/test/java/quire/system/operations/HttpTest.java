@@ -1,0 +1,120 @@
+package quire.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import quire.system.Await;
+import quire.system.Distribution;
+import quire.system.Processes;
+import quire.system.TestCluster;
+
+class HttpTest {
+    private static final Path DEPLOY = Distribution.checkout().resolve("deploy");
+    private static final Pattern METRIC = Pattern.compile("\\b(quire|jvm|process)_[a-z_]+");
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.ofNodes(3);
+
+    @BeforeAll
+    static void createManyPartitions() {
+        CLUSTER.createTopic("acme.wide", 5_000);
+    }
+
+    @Test
+    void seriesAreByNodeAndJournalNeverByPartition() {
+        assertThat(metrics(1)).contains("quire_cluster_partitions 5000.0");
+        assertThat(metrics(1).lines().count()).isLessThan(1_000);
+    }
+
+    @Test
+    void everyAcknowledgementIsCountedOnceAndTimed() {
+        double before = sum("quire_appended_messages_total");
+
+        CLUSTER.quireWithInput("one\ntwo\nthree\n", "produce", "acme.wide").checked();
+
+        assertThat(sum("quire_appended_messages_total")).isEqualTo(before + 3);
+        assertThat(sum("quire_ack_latency_seconds_count")).isEqualTo(sum("quire_appended_batches_total"));
+    }
+
+    @Test
+    void theAlertsAndTheDashboardAskOnlyForMetricsThatExist() throws IOException {
+        String queries = Files.readString(DEPLOY.resolve("alerts.yml")) + Files.readString(DEPLOY.resolve("grafana.json"));
+        Await.until("a tenant counts as busy", Duration.ofSeconds(60), () -> {
+            CLUSTER.quireWithInput("x".repeat(10_000), "produce", "acme.wide").checked();
+            return allMetrics().contains("quire_tenant_");
+        });
+
+        assertThat(names(allMetrics())).containsAll(names(queries));
+    }
+
+    @Test
+    void promtoolAcceptsTheEndpointTheAlertsAndTheDashboardsQueries(@TempDir Path dir) throws IOException {
+        assumeTrue(Processes.isInstalled("promtool"), "needs promtool on the PATH");
+        var json = new ObjectMapper();
+        List<Map<String, String>> queries = json.readTree(DEPLOY.resolve("grafana.json").toFile()).findValuesAsText("expr").stream()
+                .map(query -> Map.of("record", "panel", "expr", query.replace("$__rate_interval", "1m")))
+                .toList();
+        Path rules = dir.resolve("dashboard.yml");
+        json.writeValue(rules.toFile(), Map.of("groups", List.of(Map.of("name", "dashboard", "rules", queries))));
+
+        Processes.run(metrics(1), List.of("promtool", "check", "metrics")).checked();
+        Processes.run("promtool", "test", "rules", DEPLOY.resolve("alerts-test.yml").toString()).checked();
+        Processes.run("promtool", "check", "rules", "--lint=none", rules.toString()).checked();
+    }
+
+    @Test
+    void aWebPageOnAnotherSiteCannotGiveOrders() throws IOException {
+        URI order = URI.create("http://" + CLUSTER.node(1).httpAddress() + "/api/duty?node=1&duty=maintenance");
+        var form = (HttpURLConnection) order.toURL().openConnection();
+        form.setRequestMethod("POST");
+        form.setRequestProperty("Content-Type", "text/plain");
+
+        assertThat(form.getResponseCode()).isEqualTo(400);
+        assertThat(CLUSTER.node(1).get("/api/duty?node=1&duty=maintenance").statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void badRequestsAreRefusedWithAReason() {
+        assertThat(CLUSTER.node(1).get("/api/safe-to-stop?node=x").body()).isEqualTo("node must be a whole number\n");
+        assertThat(CLUSTER.node(1).get("/api/safe-to-stop?node=9").body()).isEqualTo("there is no node 9\n");
+        assertThat(CLUSTER.node(1).get("/../Routes.class").statusCode()).isEqualTo(404);
+    }
+
+    private static String metrics(int node) {
+        return CLUSTER.node(node).get("/metrics").body();
+    }
+
+    private static String allMetrics() {
+        return metrics(1) + metrics(2) + metrics(3);
+    }
+
+    private static double sum(String name) {
+        return allMetrics()
+                .lines()
+                .filter(line -> line.startsWith(name + " "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+                .sum();
+    }
+
+    private static List<String> names(String text) {
+        return METRIC.matcher(text).results().map(MatchResult::group).distinct().toList();
+    }
+}

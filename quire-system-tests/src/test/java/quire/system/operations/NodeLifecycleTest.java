@@ -1,0 +1,135 @@
+package quire.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.http.ClusterReport;
+import quire.system.Await;
+import quire.system.Directories;
+import quire.system.NodeProcess;
+import quire.system.Processes.Result;
+import quire.system.TestCluster;
+
+/** The runbook's procedures, as an operator would follow them. */
+class NodeLifecycleTest {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    @RegisterExtension
+    final TestCluster cluster = TestCluster.ofNodes(3).set("journals", 6);
+
+    @Test
+    void whileOneNodeIsInMaintenanceNoOtherIsSafeToStop() throws IOException {
+        writeSomething();
+
+        cluster.quire("maintenance", "enable", "2", "--wait").checked();
+        assertThat(status().node(2).orElseThrow().leads()).isZero();
+        Result another = cluster.quire("safe-to-stop", "3");
+        assertThat(another.exitCode()).isEqualTo(1);
+        assertThat(another.out()).contains("journals 0, 1", "wait for node 2");
+        assertThat(cluster.quire("health").exitCode()).isEqualTo(1);
+
+        cluster.quire("maintenance", "disable", "2", "--wait").checked();
+        cluster.quire("safe-to-stop", "3", "--wait").checked();
+        cluster.quire("health", "--wait").checked();
+    }
+
+    @Test
+    void aDecommissionedNodeIsDrainedAndThenForgotten() throws IOException {
+        writeSomething();
+        assertThat(cluster.quire("decommission", "3").err()).contains("needs three nodes");
+        NodeProcess fourth = cluster.addNode();
+        Await.until("node 4 has replicas", LIMIT, () -> status().node(4).orElseThrow().inSync() > 0);
+
+        cluster.quire("decommission", "4").checked();
+        assertThat(fourth.terminate()).isZero();
+
+        Await.until("node 4 is forgotten", LIMIT, () -> status().node(4).isEmpty());
+        assertThat(read()).isEqualTo("kept\n");
+    }
+
+    @Test
+    void theLastNodeSaysWhomItWaitsForAndStillStopsCleanly() throws IOException {
+        writeSomething();
+        cluster.node(1).kill();
+        cluster.node(2).kill();
+
+        Await.until("there is no controller", LIMIT, () -> status().controller() == null);
+        assertThat(cluster.quire("status").checked())
+                .startsWith("UNAVAILABLE")
+                .contains("there is no controller", "waiting for nodes 1, 2", "no writes to journals");
+        assertThat(cluster.node(3).terminate()).isZero();
+    }
+
+    @Test
+    void afterTwoDisksAreLostTheClusterGoesOnOnlyWhenTheOperatorSaysSo() throws IOException {
+        writeSomething();
+        cluster.killAll();
+        Directories.delete(cluster.node(2).data());
+        cluster.node(1).start();
+        cluster.node(2).start();
+        Await.until("both answer", LIMIT, () -> status().nodes().stream().filter(node -> node.report() != null).count() == 2);
+        assertThat(cluster.node(1).get("/health/ready").body()).contains("controller 3");
+
+        Result unconfirmed = cluster.quire("controller", "accept-loss");
+        assertThat(unconfirmed.err()).contains("WARNING", "--yes");
+        assertThat(status().controller()).isNull();
+        cluster.quire("controller", "accept-loss", "--yes").checked();
+
+        Await.until("no journal has a leader", LIMIT, () -> {
+            List<ClusterReport.Journal> journals = status().journals();
+            return !journals.isEmpty() && journals.stream().allMatch(journal -> journal.leader() == null);
+        });
+        for (ClusterReport.Journal journal : status().journals()) {
+            cluster.quire("journal", "accept-loss", "" + journal.id(), "--yes").checked();
+        }
+        assertThat(read()).isEqualTo("kept\n");
+    }
+
+    @Test
+    void anotherNodesDiskIsRefused() throws IOException {
+        cluster.killAll();
+        Directories.delete(cluster.node(1).data());
+        Files.move(cluster.node(2).data(), cluster.node(1).data());
+
+        assertRefusesItsDisk(cluster.node(1), "node 2");
+    }
+
+    @Test
+    void anotherClustersDiskIsRefused() throws IOException {
+        try (TestCluster other = TestCluster.ofNodes(3).start()) {
+            other.killAll();
+            cluster.node(1).kill();
+            Directories.delete(cluster.node(1).data());
+            Files.move(other.node(1).data(), cluster.node(1).data());
+        }
+
+        assertRefusesItsDisk(cluster.node(1), "cluster");
+        writeSomething();
+    }
+
+    private static void assertRefusesItsDisk(NodeProcess node, String owner) {
+        node.start();
+        Await.until(node + " exits", LIMIT, () -> !node.isRunning());
+        assertThat(node.log().lines().toList().getLast()).startsWith("quire: ").contains(owner);
+        assertThat(node.terminate()).isEqualTo(1);
+    }
+
+    private void writeSomething() {
+        cluster.createTopic("acme.orders", 6);
+        cluster.quireWithInput("kept\n", "produce", "acme.orders").checked();
+    }
+
+    private String read() {
+        return cluster.quire("consume", "acme.orders", "--until-end").checked();
+    }
+
+    private ClusterReport status() throws IOException {
+        return new ObjectMapper().readValue(cluster.quire("status", "--json").checked(), ClusterReport.class);
+    }
+}
