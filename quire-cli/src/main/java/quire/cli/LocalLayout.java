@@ -68,7 +68,7 @@ public record LocalLayout(
                 .ints(100, 10_000, 19_000)
                 .mapToObj(port -> of(dir, nodes, port))
                 .filter(layout ->
-                        layout.ids().stream().allMatch(id -> layout.busyPort(id).isEmpty()))
+                        layout.ids().stream().map(layout::address).allMatch(Ports::areFree))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("found no " + PORTS_PER_NODE * nodes + " free ports in a row"));
     }
@@ -129,23 +129,6 @@ public record LocalLayout(
         arguments.addAll(List.of("--host", HOST, "--port", "" + address(id).port(), "--controllers", founders));
         new TreeMap<>(settings).forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
         return arguments;
-    }
-
-    /** One of the node's ports on which something already listens. */
-    OptionalInt busyPort(int id) {
-        return IntStream.range(0, PORTS_PER_NODE)
-                .map(offset -> address(id).port() + offset)
-                .filter(LocalLayout::isBusy)
-                .findFirst();
-    }
-
-    private static boolean isBusy(int port) {
-        try (var socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(HOST, port));
-            return false;
-        } catch (IOException e) {
-            return true;
-        }
     }
 
     void write() throws IOException {

@@ -21,8 +21,6 @@ public final class LocalNode {
     /** A node promises to exit within 10 s of SIGTERM. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-    private static final Duration PORT_RELEASE = Duration.ofSeconds(2);
-
     private final LocalLayout layout;
     private final int id;
     private volatile @Nullable Process child;
@@ -69,12 +67,8 @@ public final class LocalNode {
 
     /** Whoever else holds a port might answer in the node's place. */
     void checkPorts() {
-        // A process that isn't our child seems gone a moment before the system has closed its sockets.
-        if (!isRunning() && !Poll.until(PORT_RELEASE, () -> layout.busyPort(id).isEmpty())) {
-            layout.busyPort(id).ifPresent(port -> {
-                throw new CommandFailure(
-                        "port " + port + ", which node " + id + " needs, is in use; free it or choose another --port");
-            });
+        if (!isRunning()) {
+            Ports.requireFree(id, layout.address(id));
         }
     }
 

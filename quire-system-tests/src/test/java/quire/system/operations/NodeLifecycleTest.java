@@ -102,6 +102,7 @@ class NodeLifecycleTest {
 
     @Test
     void anotherClustersDiskIsRefused() throws IOException {
+        writeSomething();
         try (TestCluster other = TestCluster.ofNodes(3).start()) {
             other.killAll();
             cluster.node(1).kill();
@@ -110,7 +111,8 @@ class NodeLifecycleTest {
         }
 
         assertRefusesItsDisk(cluster.node(1), "cluster");
-        writeSomething();
+        cluster.quireWithInput("kept\n", "produce", "acme.orders").checked();
+        assertThat(read()).isEqualTo("kept\nkept\n");
     }
 
     private static void assertRefusesItsDisk(NodeProcess node, String owner) {
