@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quire.bench.Bench;
 import quire.bench.BenchOptions;
+import quire.http.ApiClient;
 import quire.bench.report.Report;
 import quire.bench.wire.BenchException;
 
@@ -52,6 +53,8 @@ final class DemoCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(dir)));
         System.out.printf("Starting %d nodes in %s%n", nodes, dir);
         try (var cluster = LocalCluster.start(LocalLayout.onFreePorts(dir, nodes))) {
+            // Not node 1's, which is killed.
+            System.out.println("Watch it at " + ApiClient.consoleOf(cluster.layout().address(2)));
             var script = new DemoScript(cluster);
             Report report = Bench.run(
                     BenchOptions.parse(

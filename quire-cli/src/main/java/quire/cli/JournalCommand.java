@@ -1,5 +1,6 @@
 package quire.cli;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -74,11 +75,14 @@ final class JournalCommand {
 
     @Command(
             name = "accept-loss",
-            description = "Let a journal that waits for lost nodes go on with the longest log within reach.",
-            footer = "%nExample:%n  quire journal accept-loss 12 --yes")
+            description = "Let journals that wait for lost nodes go on with the longest log within reach.",
+            footer = "%nExample:%n  quire journal accept-loss 12 31 --yes")
     static final class AcceptLoss implements Runnable {
-        @Parameters(paramLabel = "JOURNAL")
-        int id;
+        @Parameters(paramLabel = "JOURNAL", arity = "0..*")
+        List<Integer> named = new ArrayList<>();
+
+        @Option(names = "--all", description = "Every journal that has no leader.")
+        boolean all;
 
         @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
         boolean confirmed;
@@ -91,20 +95,31 @@ final class JournalCommand {
 
         @Override
         public void run() {
-            Details details = Details.of(id, api.cluster());
-            if (details.journal().waitingFor().isEmpty()) {
-                throw new CommandFailure("journal " + id + " takes writes, so there is no loss to accept");
+            if (all != named.isEmpty()) {
+                throw new CommandFailure(CommandFailure.MISUSED, "name journals, or else give --all");
             }
-            System.err.println(details.forPeople() + "\n");
-            System.err.printf(
-                    "WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to"
-                            + " other messages.%nIf the missing nodes can be brought back with their disks, do that instead.%n",
-                    details.journal().partitions());
+            List<Journal> journals = chosen(api.cluster());
+            System.err.println(table(journals) + "\n");
+            System.err.printf("""
+                    WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to other
+                    messages. If the missing nodes can be brought back with their disks, do that instead.
+                    """, journals.stream().mapToInt(Journal::partitions).sum());
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
-            api.acceptJournalLoss(id);
-            output.print(Map.of("journal", id, "lossAccepted", true), () -> "Journal " + id + " may now go on.");
+            List<Integer> ids = journals.stream().map(Journal::id).toList();
+            ids.forEach(api::acceptJournalLoss);
+            output.print(Map.of("journals", ids, "lossAccepted", true), () -> "Journals " + ids + " may now go on.");
+        }
+
+        private List<Journal> chosen(ClusterReport cluster) {
+            List<Journal> journals = all
+                    ? cluster.journals().stream().filter(journal -> journal.leader() == null).toList()
+                    : named.stream().map(id -> Details.of(id, cluster).journal()).toList();
+            if (journals.isEmpty() || journals.stream().anyMatch(journal -> journal.leader() != null)) {
+                throw new CommandFailure("only a journal without a leader has a loss to accept; see `quire journal list`");
+            }
+            return journals;
         }
     }
 

@@ -37,7 +37,7 @@ final class StatusCommand implements Runnable {
                     node.id(),
                     node.address(),
                     node.rack(),
-                    word(node.state()) + (node.duty() == NodeInfo.Duty.NORMAL ? "" : "," + word(node.duty())),
+                    word(report == null || node.duty() == NodeInfo.Duty.NORMAL ? node.state() : node.duty()),
                     controllerRole(node, cluster),
                     node.leads(),
                     node.inSync() + "/" + node.holds(),

@@ -86,7 +86,8 @@ final class Diagnosis {
                 .flatMap(id -> Stream.ofNullable(survey.reports().get(id)))
                 .flatMap(report -> report.replica(row.id()).stream())
                 .map(ReplicaStatus::waitingFor)
-                .filter(reason -> !reason.isEmpty())
+                .filter(awaited -> !awaited.isEmpty())
+.map(awaited -> "waiting for " + awaited)
                 .findFirst();
         if (ownAccount.isPresent() || (leaderAtWork && inSync.size() >= JournalRow.MIN_COPIES)) {
             return ownAccount.orElse("");
@@ -190,8 +191,6 @@ final class Diagnosis {
             lesser.add(name + " is in maintenance");
         } else if (node.state() == NodeState.NOT_READY) {
             lesser.add(name + " isn't ready: " + Phrases.first(2, report.notReady(), "; "));
-        } else if (report.engine().standing() == Standing.ADRIFT) {
-            lesser.add(name + " hears no controller");
         }
         if (report.engine().space() != Store.Space.ENOUGH) {
             lesser.add("%s is short of disk space: %d MiB free"

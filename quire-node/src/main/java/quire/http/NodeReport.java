@@ -45,10 +45,6 @@ public record NodeReport(
             reasons.add("may not vote yet: " + quorum.waitingFor());
         }
         reasons.addAll(engine.notReady());
-        if (reasons.isEmpty() && !engine.standing().admitsClients()) {
-            reasons.add(
-                    engine.standing() == Standing.STARTING ? "hasn't heard from a controller" : "hears no other node");
-        }
         long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
         return new NodeReport(node.broker().nodeId(), uptime, reasons, engine, quorum, node.storage());
     }

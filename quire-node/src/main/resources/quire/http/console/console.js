@@ -16,8 +16,10 @@ function showHealth(health, problems) {
 /** Every node notes the whole cluster's changes, so the one that has run longest knows the most. */
 function showEvents(reports) {
   const eldest = reports.reduce((a, b) => a.uptimeMillis > b.uptimeMillis ? a : b);
-  const rows = eldest.engine.events.toReversed()
-    .map(event => [new Date(Date.now() - event.agoMillis).toLocaleTimeString('en-GB'), event.text]);
+  const rows = eldest.engine.events.toReversed().map(event => [
+    new Date(Date.now() - event.agoMillis).toLocaleTimeString('en-GB'),
+    event.text.replace('This node', `Node ${eldest.id}`),
+  ]);
   byId('events').replaceChildren(rows.length ? table([], rows) : faint('None yet'));
 }
 

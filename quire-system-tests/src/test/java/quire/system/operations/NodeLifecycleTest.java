@@ -85,9 +85,7 @@ class NodeLifecycleTest {
             List<ClusterReport.Journal> journals = status().journals();
             return !journals.isEmpty() && journals.stream().allMatch(journal -> journal.leader() == null);
         });
-        for (ClusterReport.Journal journal : status().journals()) {
-            cluster.quire("journal", "accept-loss", "" + journal.id(), "--yes").checked();
-        }
+        cluster.quire("journal", "accept-loss", "--all", "--yes").checked();
         assertThat(read()).isEqualTo("kept\n");
     }
 
