@@ -12,9 +12,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quire.bench.Bench;
 import quire.bench.BenchOptions;
-import quire.http.ApiClient;
 import quire.bench.report.Report;
 import quire.bench.wire.BenchException;
+import quire.http.ApiClient;
 
 @Command(
         name = "demo",
@@ -54,7 +54,8 @@ final class DemoCommand implements Callable<Integer> {
         System.out.printf("Starting %d nodes in %s%n", nodes, dir);
         try (var cluster = LocalCluster.start(LocalLayout.onFreePorts(dir, nodes))) {
             // Not node 1's, which is killed.
-            System.out.println("Watch it at " + ApiClient.consoleOf(cluster.layout().address(2)));
+            System.out.println(
+                    "Watch it at " + ApiClient.consoleOf(cluster.layout().address(2)));
             var script = new DemoScript(cluster);
             Report report = Bench.run(
                     BenchOptions.parse(

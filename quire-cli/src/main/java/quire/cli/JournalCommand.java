@@ -100,7 +100,8 @@ final class JournalCommand {
             }
             List<Journal> journals = chosen(api.cluster());
             System.err.println(table(journals) + "\n");
-            System.err.printf("""
+            System.err.printf(
+                    """
                     WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to other
                     messages. If the missing nodes can be brought back with their disks, do that instead.
                     """, journals.stream().mapToInt(Journal::partitions).sum());
@@ -114,10 +115,15 @@ final class JournalCommand {
 
         private List<Journal> chosen(ClusterReport cluster) {
             List<Journal> journals = all
-                    ? cluster.journals().stream().filter(journal -> journal.leader() == null).toList()
-                    : named.stream().map(id -> Details.of(id, cluster).journal()).toList();
+                    ? cluster.journals().stream()
+                            .filter(journal -> journal.leader() == null)
+                            .toList()
+                    : named.stream()
+                            .map(id -> Details.of(id, cluster).journal())
+                            .toList();
             if (journals.isEmpty() || journals.stream().anyMatch(journal -> journal.leader() != null)) {
-                throw new CommandFailure("only a journal without a leader has a loss to accept; see `quire journal list`");
+                throw new CommandFailure(
+                        "only a journal without a leader has a loss to accept; see `quire journal list`");
             }
             return journals;
         }

@@ -4,15 +4,12 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Properties;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -67,8 +64,7 @@ public record LocalLayout(
         return ThreadLocalRandom.current()
                 .ints(100, 10_000, 19_000)
                 .mapToObj(port -> of(dir, nodes, port))
-                .filter(layout ->
-                        layout.ids().stream().map(layout::address).allMatch(Ports::areFree))
+                .filter(layout -> layout.ids().stream().map(layout::address).allMatch(Ports::areFree))
                 .findFirst()
                 .orElseThrow(() -> new CommandFailure("found no " + PORTS_PER_NODE * nodes + " free ports in a row"));
     }

@@ -68,7 +68,8 @@ final class NodeCommand implements Callable<Integer> {
         // Not a shutdown hook, which can't tell a signal from a library's giving up, and would hide that exit code.
         List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), _ -> stop()));
         Settings settings = (file == null ? Settings.DEFAULTS : Settings.DEFAULTS.withFile(file)).with(overrides);
-        var config = new NodeConfig(id, data, new Address(host, port), NodeConfig.parseControllers(controllers), settings);
+        var config =
+                new NodeConfig(id, data, new Address(host, port), NodeConfig.parseControllers(controllers), settings);
         Ports.requireFree(id, new Address(config.bindHost(), port));
         Node node = Node.start(config);
         running = node;

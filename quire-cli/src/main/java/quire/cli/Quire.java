@@ -40,6 +40,7 @@ import quire.node.SettingsReference;
             JournalCommand.class,
             ControllerCommand.class,
             BenchCommand.class,
+            RehearseCommand.class,
         },
         exitCodeListHeading = "%nExit codes:%n",
         exitCodeList = {

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.ReplicaStatus;
-import quire.broker.Standing;
 import quire.http.ClusterReport.Health;
 import quire.http.ClusterReport.Journal;
 import quire.http.ClusterReport.Node;
@@ -87,7 +86,7 @@ final class Diagnosis {
                 .flatMap(report -> report.replica(row.id()).stream())
                 .map(ReplicaStatus::waitingFor)
                 .filter(awaited -> !awaited.isEmpty())
-.map(awaited -> "waiting for " + awaited)
+                .map(awaited -> "waiting for " + awaited)
                 .findFirst();
         if (ownAccount.isPresent() || (leaderAtWork && inSync.size() >= JournalRow.MIN_COPIES)) {
             return ownAccount.orElse("");

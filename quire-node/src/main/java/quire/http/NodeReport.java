@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
-import quire.broker.Standing;
 import quire.quorum.QuorumStatus;
 import quire.storage.StoreStats;
 

@@ -40,18 +40,24 @@ final class Browser implements AutoCloseable {
     private int lastCall;
 
     Browser() throws IOException {
-        var command = new ArrayList<>(List.of(PROGRAM, "--headless", "--remote-debugging-port=0", "--user-data-dir=" + profile));
-        command.addAll(List.of("--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync", "--hide-scrollbars"));
-        command.addAll(List.of("--disable-background-networking", "--disable-component-update", "--window-size=1280,900"));
+        var command = new ArrayList<>(
+                List.of(PROGRAM, "--headless", "--remote-debugging-port=0", "--user-data-dir=" + profile));
+        command.addAll(
+                List.of("--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync", "--hide-scrollbars"));
+        command.addAll(
+                List.of("--disable-background-networking", "--disable-component-update", "--window-size=1280,900"));
         command.add("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
         if (System.getProperty("user.name").equals("root")) {
             command.add("--no-sandbox");
         }
         command.add("about:blank");
-        process = Processes.start(
-                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(profile.resolve("log").toFile()));
+        process = Processes.start(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(profile.resolve("log").toFile()));
         Await.until("Chromium has a page", LIMIT, () -> !pageSocket().isEmpty());
-        socket = http.newWebSocketBuilder().buildAsync(URI.create(pageSocket()), new Inbox()).join();
+        socket = http.newWebSocketBuilder()
+                .buildAsync(URI.create(pageSocket()), new Inbox())
+                .join();
         call("Runtime.enable", Map.of());
         call("Log.enable", Map.of());
     }
@@ -72,7 +78,8 @@ final class Browser implements AutoCloseable {
     /** Waits until the element shows text in which the pattern is found. */
     void awaitText(String selector, String pattern) {
         Await.until(selector + " shows " + pattern, LIMIT, () -> {
-            String text = evaluate("document.querySelector(`" + selector + "`)?.innerText ?? ''").asText();
+            String text = evaluate("document.querySelector(`" + selector + "`)?.innerText ?? ''")
+                    .asText();
             if (!text.matches("(?s).*(" + pattern + ").*")) {
                 throw new IllegalStateException("it shows: " + text);
             }
@@ -81,11 +88,17 @@ final class Browser implements AutoCloseable {
     }
 
     JsonNode evaluate(String script) {
-        return call("Runtime.evaluate", Map.of("expression", script, "returnByValue", true)).at("/result/value");
+        return call("Runtime.evaluate", Map.of("expression", script, "returnByValue", true))
+                .at("/result/value");
     }
 
     void screenshot(Path file) throws IOException {
-        Files.write(file, Base64.getDecoder().decode(call("Page.captureScreenshot", Map.of()).get("data").asText()));
+        Files.write(
+                file,
+                Base64.getDecoder()
+                        .decode(call("Page.captureScreenshot", Map.of())
+                                .get("data")
+                                .asText()));
     }
 
     /** Uncaught exceptions, failed loads and breaches of the page's security policy. */
@@ -103,7 +116,8 @@ final class Browser implements AutoCloseable {
 
     private String pageSocket() throws IOException {
         String port = Files.readAllLines(profile.resolve("DevToolsActivePort")).getFirst();
-        try (var targets = URI.create("http://127.0.0.1:" + port + "/json").toURL().openStream()) {
+        try (var targets =
+                URI.create("http://127.0.0.1:" + port + "/json").toURL().openStream()) {
             return JSON.readTree(targets)
                     .valueStream()
                     .filter(target -> target.get("type").asText().equals("page"))
@@ -116,7 +130,10 @@ final class Browser implements AutoCloseable {
     private JsonNode call(String method, Map<String, Object> parameters) {
         var result = new CompletableFuture<JsonNode>();
         calls.put(++lastCall, result);
-        socket.sendText(JSON.valueToTree(Map.of("id", lastCall, "method", method, "params", parameters)).toString(), true)
+        socket.sendText(
+                        JSON.valueToTree(Map.of("id", lastCall, "method", method, "params", parameters))
+                                .toString(),
+                        true)
                 .join();
         return result.orTimeout(LIMIT.toSeconds(), TimeUnit.SECONDS).join();
     }
@@ -138,7 +155,8 @@ final class Browser implements AutoCloseable {
         private void receive(String json) {
             try {
                 JsonNode message = JSON.readTree(json);
-                CompletableFuture<JsonNode> call = calls.remove(message.path("id").asInt());
+                CompletableFuture<JsonNode> call =
+                        calls.remove(message.path("id").asInt());
                 if (call != null) {
                     call.complete(message.path("result"));
                 } else if (message.path("method").asText().equals("Runtime.exceptionThrown")

@@ -33,10 +33,14 @@ class ConsoleTest {
     void anOpenPageShowsANodeDieAndComeBack() throws IOException {
         CLUSTER.createTopic("hot.clicks", 6);
         try (var browser = new Browser();
-                var producer = new KafkaProducer<>(CLUSTER.clientSettings(), new StringSerializer(), new StringSerializer());
+                var producer =
+                        new KafkaProducer<>(CLUSTER.clientSettings(), new StringSerializer(), new StringSerializer());
                 var load = Executors.newSingleThreadScheduledExecutor()) {
             load.scheduleWithFixedDelay(
-                    () -> producer.send(new ProducerRecord<>("hot.clicks", "x".repeat(1000))), 0, 10, TimeUnit.MILLISECONDS);
+                    () -> producer.send(new ProducerRecord<>("hot.clicks", "x".repeat(1000))),
+                    0,
+                    10,
+                    TimeUnit.MILLISECONDS);
             browser.open("http://" + CLUSTER.node(1).httpAddress());
             browser.awaitText("#health", "Healthy");
             browser.awaitText("#throughput-now", "kB/s");
@@ -62,7 +66,8 @@ class ConsoleTest {
         CLUSTER.createTopic("acme.orders", 1);
         CLUSTER.quireWithInput("order\n".repeat(50), "produce", "acme.orders").checked();
         CLUSTER.admin()
-                .alterConsumerGroupOffsets("acme.<b>billing", Map.of(new TopicPartition("acme.orders", 0), new OffsetAndMetadata(8)))
+                .alterConsumerGroupOffsets(
+                        "acme.<b>billing", Map.of(new TopicPartition("acme.orders", 0), new OffsetAndMetadata(8)))
                 .all()
                 .get();
 

@@ -3,7 +3,6 @@ package quire.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -11,12 +10,10 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -56,7 +53,8 @@ class HttpTest {
 
     @Test
     void theAlertsAndTheDashboardAskOnlyForMetricsThatExist() throws IOException {
-        String queries = Files.readString(DEPLOY.resolve("alerts.yml")) + Files.readString(DEPLOY.resolve("grafana.json"));
+        String queries =
+                Files.readString(DEPLOY.resolve("alerts.yml")) + Files.readString(DEPLOY.resolve("grafana.json"));
         Await.until("a tenant counts as busy", Duration.ofSeconds(60), () -> {
             CLUSTER.quireWithInput("x".repeat(10_000), "produce", "acme.wide").checked();
             return allMetrics().contains("quire_tenant_");
@@ -69,15 +67,22 @@ class HttpTest {
     void promtoolAcceptsTheEndpointTheAlertsAndTheDashboardsQueries(@TempDir Path dir) throws IOException {
         assumeTrue(Processes.isInstalled("promtool"), "needs promtool on the PATH");
         var json = new ObjectMapper();
-        List<Map<String, String>> queries = json.readTree(DEPLOY.resolve("grafana.json").toFile()).findValuesAsText("expr").stream()
-                .map(query -> Map.of("record", "panel", "expr", query.replace("$__rate_interval", "1m")))
-                .toList();
+        List<Map<String, String>> queries =
+                json.readTree(DEPLOY.resolve("grafana.json").toFile()).findValuesAsText("expr").stream()
+                        .map(query -> Map.of("record", "panel", "expr", query.replace("$__rate_interval", "1m")))
+                        .toList();
         Path rules = dir.resolve("dashboard.yml");
         json.writeValue(rules.toFile(), Map.of("groups", List.of(Map.of("name", "dashboard", "rules", queries))));
 
         Processes.run(metrics(1), List.of("promtool", "check", "metrics")).checked();
-        Processes.run("promtool", "test", "rules", DEPLOY.resolve("alerts-test.yml").toString()).checked();
-        Processes.run("promtool", "check", "rules", "--lint=none", rules.toString()).checked();
+        Processes.run(
+                        "promtool",
+                        "test",
+                        "rules",
+                        DEPLOY.resolve("alerts-test.yml").toString())
+                .checked();
+        Processes.run("promtool", "check", "rules", "--lint=none", rules.toString())
+                .checked();
     }
 
     @Test
@@ -88,7 +93,8 @@ class HttpTest {
         form.setRequestProperty("Content-Type", "text/plain");
 
         assertThat(form.getResponseCode()).isEqualTo(400);
-        assertThat(CLUSTER.node(1).get("/api/duty?node=1&duty=maintenance").statusCode()).isEqualTo(404);
+        assertThat(CLUSTER.node(1).get("/api/duty?node=1&duty=maintenance").statusCode())
+                .isEqualTo(404);
     }
 
     @Test

@@ -38,7 +38,8 @@ class LocalClusterTest {
     void messagesOutlastARollingRestartAndAFullOne() {
         assertThat(cluster("up", "--port", "" + layout.port()).checked()).contains(layout.bootstrap());
         quire("", "topic", "create", "acme.orders", "--partitions", "2").checked();
-        quire("a:paid\na:shipped\n", "produce", "acme.orders", "--key-separator", ":").checked();
+        quire("a:paid\na:shipped\n", "produce", "acme.orders", "--key-separator", ":")
+                .checked();
         List<Long> before = pids();
 
         cluster("restart").checked();
@@ -100,6 +101,9 @@ class LocalClusterTest {
     }
 
     private static Result run(String input, List<String> first, List<String> middle, List<String> last) {
-        return Processes.run(input, Distribution.command(Stream.of(first, middle, last).flatMap(List::stream).toList()));
+        return Processes.run(
+                input,
+                Distribution.command(
+                        Stream.of(first, middle, last).flatMap(List::stream).toList()));
     }
 }

@@ -44,7 +44,10 @@ class NodeLifecycleTest {
         writeSomething();
         assertThat(cluster.quire("decommission", "3").err()).contains("needs three nodes");
         NodeProcess fourth = cluster.addNode();
-        Await.until("node 4 has replicas", LIMIT, () -> status().node(4).orElseThrow().inSync() > 0);
+        Await.until(
+                "node 4 has replicas",
+                LIMIT,
+                () -> status().node(4).orElseThrow().inSync() > 0);
 
         cluster.quire("decommission", "4").checked();
         assertThat(fourth.terminate()).isZero();
@@ -73,7 +76,13 @@ class NodeLifecycleTest {
         Directories.delete(cluster.node(2).data());
         cluster.node(1).start();
         cluster.node(2).start();
-        Await.until("both answer", LIMIT, () -> status().nodes().stream().filter(node -> node.report() != null).count() == 2);
+        Await.until(
+                "both answer",
+                LIMIT,
+                () -> status().nodes().stream()
+                                .filter(node -> node.report() != null)
+                                .count()
+                        == 2);
         assertThat(cluster.node(1).get("/health/ready").body()).contains("controller 3");
 
         Result unconfirmed = cluster.quire("controller", "accept-loss");

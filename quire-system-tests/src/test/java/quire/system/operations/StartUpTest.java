@@ -72,7 +72,8 @@ class StartUpTest {
     private Result node(String host, String... more) {
         String port = "" + ports.first();
         String controllers = "1@127.0.0.1:%s,2@127.0.0.2:%s,3@127.0.0.3:%s".formatted(port, port, port);
-        var arguments = new ArrayList<>(List.of("node", "--id", "1", "--data", dir.resolve("data").toString()));
+        var arguments = new ArrayList<>(
+                List.of("node", "--id", "1", "--data", dir.resolve("data").toString()));
         arguments.addAll(List.of("--host", host, "--port", port, "--controllers", controllers));
         arguments.addAll(List.of(more));
         return Distribution.run(arguments.toArray(String[]::new));

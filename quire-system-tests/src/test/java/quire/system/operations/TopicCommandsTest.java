@@ -16,11 +16,16 @@ class TopicCommandsTest {
 
     @Test
     void aTopicIsCreatedAlteredDescribedAndDeleted() throws IOException {
-        CLUSTER.quire("topic", "create", "acme.life", "--set", "retention.ms=3600000").checked();
-        CLUSTER.quire("topic", "alter", "acme.life", "--partitions", "3", "--set", "retention.bytes=5000000").checked();
-        CLUSTER.quireWithInput("one\ntwo\n", "produce", "acme.life", "--partition", "2").checked();
+        CLUSTER.quire("topic", "create", "acme.life", "--set", "retention.ms=3600000")
+                .checked();
+        CLUSTER.quire("topic", "alter", "acme.life", "--partitions", "3", "--set", "retention.bytes=5000000")
+                .checked();
+        CLUSTER.quireWithInput("one\ntwo\n", "produce", "acme.life", "--partition", "2")
+                .checked();
 
-        JsonNode topic = new ObjectMapper().readTree(CLUSTER.quire("topic", "describe", "acme.life", "--json").checked());
+        JsonNode topic = new ObjectMapper()
+                .readTree(CLUSTER.quire("topic", "describe", "acme.life", "--json")
+                        .checked());
         assertThat(topic.at("/settings/retention.ms").asText()).isEqualTo("3600000");
         assertThat(topic.at("/settings/retention.bytes").asText()).isEqualTo("5000000");
         assertThat(topic.at("/partitions/2/nextOffset").asLong()).isEqualTo(2);
@@ -37,9 +42,11 @@ class TopicCommandsTest {
         CLUSTER.createTopic("acme.jobs", 1);
         CLUSTER.quireWithInput("a\nb\nc\n", "produce", "acme.jobs").checked();
 
-        assertThat(CLUSTER.quire("consume", "acme.jobs", "-g", "acme.workers", "--count", "2").checked())
+        assertThat(CLUSTER.quire("consume", "acme.jobs", "-g", "acme.workers", "--count", "2")
+                        .checked())
                 .isEqualTo("a\nb\n");
-        assertThat(CLUSTER.quire("consume", "acme.jobs", "-g", "acme.workers", "--until-end").checked())
+        assertThat(CLUSTER.quire("consume", "acme.jobs", "-g", "acme.workers", "--until-end")
+                        .checked())
                 .isEqualTo("c\n");
     }
 }

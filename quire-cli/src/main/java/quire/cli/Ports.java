@@ -1,0 +1,39 @@
+package quire.cli;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Optional;
+import quire.model.Address;
+
+/** Finds out whether a node could listen on its four ports, before anything else is done for it. */
+final class Ports {
+    /** A process seems gone a moment before the system has closed its sockets. */
+    private static final Duration RELEASE = Duration.ofSeconds(1);
+
+    private Ports() {}
+
+    static boolean areFree(Address node) {
+        return obstacle(node).isEmpty();
+    }
+
+    static void requireFree(int id, Address node) {
+        Poll.until(RELEASE, () -> areFree(node));
+        obstacle(node).ifPresent(obstacle -> {
+            throw new CommandFailure("node " + id + " can't listen on " + obstacle);
+        });
+    }
+
+    private static Optional<String> obstacle(Address node) {
+        for (int port = node.port(); port <= node.httpPort(); port++) {
+            try (var probe = new Socket()) {
+                probe.setReuseAddress(true);
+                probe.bind(new InetSocketAddress(node.host(), port));
+            } catch (IOException e) {
+                return Optional.of(node.host() + " port " + port + ": " + e.getMessage());
+            }
+        }
+        return Optional.empty();
+    }
+}
