@@ -39,7 +39,9 @@ final class Reserve implements Disk {
         return Math.max(0, pieces() - CHECKPOINT_PIECES);
     }
 
-    /** Whether a write has found the disk full since the last call. */
+    /** Whether a write has found the disk full since {@link #takeDrawnOn}. */
+boolean isDrawnOn() { return drawnOn; }
+
     boolean takeDrawnOn() {
         boolean was = drawnOn;
         drawnOn = false;

@@ -28,7 +28,7 @@ final class SpaceGauge {
     }
 
     Space space(long logAddress) {
-        return reading.at(logAddress);
+        return reserve.isDrawnOn() ? Space.FULL : reading.at(logAddress);
     }
 
     long usedBytes() {

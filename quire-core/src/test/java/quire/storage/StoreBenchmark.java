@@ -71,7 +71,7 @@ public final class StoreBenchmark {
 
     private long produceUpTo(long due) {
         long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        for (long limit = Math.min(due, written + 2000); written < limit && !store.isBacklogged(); written++) {
+        for (long limit = Math.min(due, written + 2000); written < limit && hasRoom(); written++) {
             Replica replica = store.replica(random.nextInt(JOURNALS));
             long id = random.nextInt(100) < 3
                     ? random.nextInt(HOT_PARTITIONS, PARTITIONS)
@@ -84,7 +84,9 @@ public final class StoreBenchmark {
         return written;
     }
 
-    private void commit(Replica replica, Payload payload) {
+    private boolean hasRoom() { return !store.isBacklogged() && store.space() != Store.Space.FULL; }
+
+private void commit(Replica replica, Payload payload) {
         replica.append(new Entry(replica.end(), 1, written / 100, payload));
         replica.commit(replica.end());
     }
