@@ -30,6 +30,9 @@ file is, at a cost that grows neither with the partitions nor with the data kept
 
 Splitting costs more than the sparse 3% because the first sorted files are small and are merged once more.
 
+With the files dropped from the page cache, opening a store of 1,757 MB and reading 1,000 unsplit sparse backlogs, 3.6 MB in
+all, read 24 MB from the device. A lone 1 KB batch costs a page or two until its segment is sorted.
+
 Opening doesn't grow with the data, but it misses 500 ms here. Most of it is the JVM warming up: reading the checkpoint and
 replaying 14 MB took 330 to 420 ms the first time and 80 to 110 ms the second. Inside a real node, the whole opening of that
 store took 372 to 423 ms.

@@ -40,7 +40,9 @@ final class Reserve implements Disk {
     }
 
     /** Whether a write has found the disk full since {@link #takeDrawnOn}. */
-boolean isDrawnOn() { return drawnOn; }
+    boolean isDrawnOn() {
+        return drawnOn;
+    }
 
     boolean takeDrawnOn() {
         boolean was = drawnOn;

@@ -84,9 +84,11 @@ public final class StoreBenchmark {
         return written;
     }
 
-    private boolean hasRoom() { return !store.isBacklogged() && store.space() != Store.Space.FULL; }
+    private boolean hasRoom() {
+        return !store.isBacklogged() && store.space() != Store.Space.FULL;
+    }
 
-private void commit(Replica replica, Payload payload) {
+    private void commit(Replica replica, Payload payload) {
         replica.append(new Entry(replica.end(), 1, written / 100, payload));
         replica.commit(replica.end());
     }
