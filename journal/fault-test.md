@@ -25,3 +25,12 @@ the power cut really drops unflushed data, and that the checks notice.
 - **Cleanup is the kernel's job.** The campaign is process 1 of private process, mount and network namespaces.
 - **Raw probes beside stock clients.** A stock client leaves a deposed node at the first hint, and shakes hands before
   it asks anything. The probes do neither, so a paused node always wakes to a fresh question.
+
+## A blind spot, found by planting a bug
+We made leaders and followers count entries as flushed as soon as they were appended, and cut the power of three nodes
+twice. **The test passed**, with 20,199 writes acknowledged. The broken broker still flushed promptly, and stopping the
+nodes takes longer than a flush does. We had assumed that a power cut would do.
+
+`POWER_CUT_ALL_MID_FLUSH` first makes all flushes hang for half a second, in which a sound broker acknowledges nothing.
+Two such cuts showed the planted bug as 2,550 sightings of an offset with two messages; the real broker passed three.
+Power cuts on separate machines are likely to have the same blind spot unless their disks are slowed first.

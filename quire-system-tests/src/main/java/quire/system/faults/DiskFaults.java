@@ -104,9 +104,22 @@ final class DiskFaults {
         strike.victim.start();
     }
 
-    /** The only fault that shows whether acknowledged writes were flushed: a killed process keeps its page cache. */
+    /** A killed process keeps its page cache, so only a power cut shows whether writes are flushed. */
     static void powerCutAll(Strike strike) {
         cutPower(strike, strike.cluster.nodes());
+        strike.cluster.startStopped();
+    }
+
+    /** Catches a node that flushes promptly but acknowledges first, by stretching the moment between the two. */
+    static void powerCutAllMidFlush(Strike strike) throws IOException {
+        for (NodeProcess node : strike.cluster.nodes()) {
+            strike.testbed.flushHook().delay(node, Duration.ofMinutes(1));
+        }
+        strike.sleepBetween(300, 600);
+        cutPower(strike, strike.cluster.nodes());
+        for (NodeProcess node : strike.cluster.nodes()) {
+            strike.testbed.flushHook().restore(node);
+        }
         strike.cluster.startStopped();
     }
 

@@ -40,6 +40,7 @@ enum FaultKind {
     FAILED_FLUSH(Limit.SINGLE, DiskFaults::failedFlush, FLUSH_HOOK),
     POWER_CUT(Limit.SINGLE, DiskFaults::powerCut, OWN_DISKS),
     POWER_CUT_ALL(Limit.QUORUM_LOST, DiskFaults::powerCutAll, OWN_DISKS),
+    POWER_CUT_ALL_MID_FLUSH(Limit.QUORUM_LOST, DiskFaults::powerCutAllMidFlush, OWN_DISKS, FLUSH_HOOK),
 
     OVERLAPPING(Limit.QUORUM_LOST, Combinations::overlapping, NETWORK),
     ROLLING_KILLS(Limit.QUORUM_LOST, Combinations::rollingKills),
