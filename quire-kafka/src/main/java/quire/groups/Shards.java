@@ -146,6 +146,7 @@ final class Shards implements Broker.Listener, AutoCloseable {
                 // The library forgets a shard's epoch on resigning, so any will do.
                 library.onElection(index, reader.journal.epoch());
                 serving = log;
+                LOG.debug("Read {} KiB of group shard {} in {} ms", contents.logBytes() >> 10, index, (System.nanoTime() - reader.startNanos) / 1_000_000);
             }
         }
 
@@ -170,6 +171,7 @@ final class Shards implements Broker.Listener, AutoCloseable {
     /** One attempt at coordinating a shard. It is compared by identity, so that late callbacks do nothing. */
     private static final class Tenure {
         final LedJournal journal;
+        final long startNanos = System.nanoTime();
         int failedReads;
 
         Tenure(LedJournal journal) {
