@@ -21,8 +21,11 @@ import quire.model.Topology;
 
 /** Names the leader of a group's shard. The cluster's first such request creates the shards. */
 final class FindCoordinatorApi {
-    /** About 500 groups each at 30,000 groups, which load in a few milliseconds. */
-    static final int SHARDS = 64;
+    /**
+     * About 500 groups each at 30,000 groups. A prime, because the library places groups by {@code String.hashCode},
+     * whose low bits spread numbered names very badly.
+     */
+    private static final int SHARDS = 61;
 
     private static final long CREATION_TIMEOUT_MILLIS = 2000;
     /** librdkafka and kafkajs go no higher than this. */

@@ -146,7 +146,11 @@ final class Shards implements Broker.Listener, AutoCloseable {
                 // The library forgets a shard's epoch on resigning, so any will do.
                 library.onElection(index, reader.journal.epoch());
                 serving = log;
-                LOG.debug("Read {} KiB of group shard {} in {} ms", contents.logBytes() >> 10, index, (System.nanoTime() - reader.startNanos) / 1_000_000);
+                LOG.debug(
+                        "Read {} KiB of group shard {} in {} ms",
+                        contents.logBytes() >> 10,
+                        index,
+                        (System.nanoTime() - reader.startNanos) / 1_000_000);
             }
         }
 

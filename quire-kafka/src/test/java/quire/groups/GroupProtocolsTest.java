@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quire.kafka.InternalTopics;
 import quire.model.AdminCommand;
 import quire.model.JournalRow;
+import quire.model.Topic;
 
 class GroupProtocolsTest {
     private static final byte[] ASSIGNMENT = {1, 2, 3};
@@ -181,6 +182,17 @@ class GroupProtocolsTest {
         groups.broker.setLeader(groups.journal(), JournalRow.NOBODY);
         assertThat(groups.<FindCoordinatorResponseData>ask(request, 0).errorCode())
                 .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    @Test
+    void numberedGroupsSpreadEvenlyOverTheShards() {
+        Topic shards = groups.topic(InternalTopics.GROUPS);
+        int[] sizes = new int[shards.partitionCount()];
+        for (int number = 0; number < 30_000; number++) {
+            sizes[Shards.shardOf("tenant" + number + ".workers-" + number, shards)]++;
+        }
+
+        assertThat(IntStream.of(sizes).max().orElseThrow()).isLessThan(700);
     }
 
     @Test
