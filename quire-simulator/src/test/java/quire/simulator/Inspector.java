@@ -79,10 +79,10 @@ final class Inspector {
         for (JournalRow row : cluster.topology().journals()) {
             Replica replica = process.store.existing(row.id());
             if (row.replicas().contains(node.id())) {
-                whole &= isMember(node, row)
-                        && replica != null
-                        && replica.flushedEnd()
-                                >= cluster.invariants.journal(row.id()).end()
+                JournalHistory history = cluster.invariants.journal(row.id());
+whole &= isMember(node, row)
+&& replica != null
+&& replica.flushedEnd() >= (history.forfeited ? replica.committedEnd() : history.end())
                         && readAll(node, replica) != null;
             }
         }
