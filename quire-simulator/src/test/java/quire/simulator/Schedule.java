@@ -1,12 +1,19 @@
 package quire.simulator;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
+import quire.storage.StoreConfig;
+import quire.storage.StoreStats;
 
 /**
  * One random history of one random cluster: overlapping faults under load, recovery, then a single fault with the
@@ -17,6 +24,8 @@ final class Schedule {
 
     /** Longer than the store waits before an idle checkpoint. */
     private static final long SILENCE = 6 * World.SECOND;
+
+    private static final int SORTED_BYTES_PER_SECOND = StoreConfig.tiny(0).segmentBytes() / 8;
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -94,23 +103,42 @@ final class Schedule {
 
     private void fallSilent() {
         world.note(() -> "PHASE rest");
-        long[] last = {activity(), world.now()};
-        cluster.awaitNone(
-                () -> world.now() - last[1] >= SILENCE
-                        ? Optional.empty()
-                        : Optional.of("an idle cluster still writes, replicates or changes its metadata"),
-                () -> {
-                    operator.tidyUp(world.now());
-                    if (activity() != last[0]) {
-                        last[0] = activity();
-                        last[1] = world.now();
-                    }
-                });
+        awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
+        // A store goes on to sort its old segments, once, and at a set pace.
+        long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
+        awaitSilence(
+                "writes to its disks",
+                () -> traffic() + cluster.nodes().stream().mapToLong(SimulatedNode::diskChanges).sum(),
+                ofSeconds(mostBytes / SORTED_BYTES_PER_SECOND));
     }
 
-    private long activity() {
+    private void awaitSilence(String what, LongSupplier activity, Duration extraTime) {
+        var last = new Object() {
+            long count = activity.getAsLong();
+            long time = world.now();
+        };
+        cluster.awaitNone(
+                () -> world.now() - last.time >= SILENCE ? Optional.empty() : Optional.of("an idle cluster still " + what),
+                () -> {
+                    operator.tidyUp(world.now());
+                    if (activity.getAsLong() != last.count) {
+                        last.count = activity.getAsLong();
+                        last.time = world.now();
+                    }
+                },
+                extraTime);
+    }
+
+    private long traffic() {
         return cluster.network().replicationMessages()
-                + cluster.consensus.committed().version()
-                + cluster.nodes().stream().mapToLong(SimulatedNode::diskChanges).sum();
+                + cluster.metadataVersion()
+                + stores().mapToLong(StoreStats::flushes).sum();
+    }
+
+    private Stream<StoreStats> stores() {
+        return cluster.nodes().stream()
+                .map(SimulatedNode::process)
+                .filter(Objects::nonNull)
+                .map(process -> process.store.stats());
     }
 }

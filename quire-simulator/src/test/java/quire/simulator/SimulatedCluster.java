@@ -180,14 +180,19 @@ public final class SimulatedCluster {
 
     /** Runs until nothing is left to complain of, doing the chores every so often. */
     void awaitNone(Supplier<Optional<String>> complaint, Runnable chores) {
+        awaitNone(complaint, chores, Duration.ZERO);
+    }
+
+    void awaitNone(Supplier<Optional<String>> complaint, Runnable chores, Duration extraTime) {
+        Duration limit = SETTLING_LIMIT.plus(extraTime);
         BooleanSupplier content = () -> {
             chores.run();
             return complaint.get().isEmpty();
         };
-        if (!world.runUntil(content, 200 * World.MILLI, World.micros(SETTLING_LIMIT))) {
+        if (!world.runUntil(content, 200 * World.MILLI, World.micros(limit))) {
             throw world.violation(
                     "%d s after the faults ended, %s; %s",
-                    SETTLING_LIMIT.toSeconds(), complaint.get().orElse(""), describe());
+                    limit.toSeconds(), complaint.get().orElse(""), describe());
         }
     }
 
