@@ -35,6 +35,7 @@ final class Consensus {
     private long term;
     private long electionTime;
     private double falseFailures;
+    private Runnable afterCommit = () -> {};
 
     Consensus(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -57,7 +58,11 @@ final class Consensus {
         return voters.getLast();
     }
 
-    /** The share of proposals that are said to have failed, and then commit late. */
+    void afterEachCommit(Runnable action) {
+ afterCommit = action;
+ }
+
+/** The share of proposals that are said to have failed, and then commit late. */
     void setFalseFailures(double share) {
         falseFailures = share;
     }
@@ -130,6 +135,7 @@ final class Consensus {
             if (committed.apply(changes, ClusterState.Observer.NONE)) {
                 world.note(() -> "COMMIT " + Trace.describe(changes));
                 cluster.invariants.onMetadata(before, committed.topology());
+ afterCommit.run();
             }
         }
     }

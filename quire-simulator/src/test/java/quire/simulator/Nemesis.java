@@ -18,7 +18,7 @@ final class Nemesis {
     private final List<Runnable> repertoire = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
     private final long meanGap;
-    private boolean stopped;
+    private boolean stopped = true;
 
     Nemesis(SimulatedCluster cluster, Operator operator) {
         this.cluster = cluster;
@@ -35,13 +35,20 @@ final class Nemesis {
         perhaps(0.4, this::restoreOldDisk);
         perhaps(0.2, () -> spoilDisk(SimulatedNode::wipeDisk));
         perhaps(0.3, this::damageDisk);
-        perhaps(0.05, this::wipeSeveralDisks);
+        perhaps(0.1, this::wipeSeveralDisks);
         perhaps(0.15, this::loseNodeForGood);
         perhaps(0.2, operator::addNode);
         perhaps(0.3, operator::changeDuty);
         perhaps(0.5, operator::changeTopics);
+        perhaps(0.15, this::cutPowerDuringRecovery);
         perhaps(repertoire.isEmpty() ? 1 : 0.2, () -> victim().restart());
-        world.after(meanGap, this::act);
+        // The narrowest windows are those in which a change is under way.
+        double pouncing = world.chance(0.5) ? 0 : world.between(10, 200) / 1000.0;
+        cluster.consensus.afterEachCommit(() -> {
+            if (!stopped && world.chance(pouncing)) {
+                world.after(world.between(1, 50 * World.MILLI), this::strike);
+            }
+        });
     }
 
     private void perhaps(double probability, Runnable kind) {
@@ -50,15 +57,28 @@ final class Nemesis {
         }
     }
 
-    void stop() {
+    /** Runs the cluster for this long. Faults that haven't ended by then are left for the caller to heal. */
+    void rage(long duration) {
+        stopped = false;
+        for (long end = world.now() + duration; world.now() < end; ) {
+            world.runFor((long) (meanGap * world.random.nextExponential()));
+            strike();
+        }
         stopped = true;
     }
 
-    private void act() {
+    private void strike() {
         if (!stopped) {
-            world.after((long) (meanGap * world.random.nextExponential()), this::act);
             world.oneOf(repertoire).run();
         }
+    }
+
+    private void cutPowerDuringRecovery() {
+        SimulatedNode node = victim();
+        node.kill();
+        node.losePowerMidWrite();
+        node.start();
+        endLater(node::start);
     }
 
     private void endLater(Runnable end) {

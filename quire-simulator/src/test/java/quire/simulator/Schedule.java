@@ -65,9 +65,10 @@ final class Schedule {
         }
         Clients clients = new Clients(cluster);
         Nemesis nemesis = new Nemesis(cluster, operator);
-        world.runFor(world.between(4 * World.SECOND, 20 * World.SECOND));
-        nemesis.stop();
-        recover(clients);
+        do {
+            nemesis.rage(world.between(3 * World.SECOND, 20 * World.SECOND));
+            recover(clients);
+        } while (world.chance(0.3));
         surviveOneFault(clients);
         clients.stop();
         recover(clients);
@@ -93,11 +94,19 @@ final class Schedule {
         fault.strike(cluster, node);
         // Some faults bite only after a while, so a write that slips in at once proves little.
         world.runFor(world.between(100 * World.MILLI, 3 * World.SECOND));
+        awaitWrites(clients, deadline, fault + " of " + node);
+        // Nor may a fault that lasts stall them again later, as a replica that kept rejoining would.
+        if (world.chance(0.3)) {
+            world.runFor(world.between(World.SECOND, 10 * World.SECOND));
+            awaitWrites(clients, world.now() + RESUME_LIMIT, "a later moment in the " + fault + " of " + node);
+        }
+    }
+
+    private void awaitWrites(Clients clients, long deadline, String since) {
         long from = world.now();
         if (!world.runUntil(() -> clients.stalledSince(from).isEmpty(), 100 * World.MILLI, deadline - from)) {
             throw world.violation(
-                    "10 s after %s of %s, %s; %s",
-                    fault, node, clients.stalledSince(from).orElse(""), cluster.describe());
+                    "10 s after %s, %s; %s", since, clients.stalledSince(from).orElse(""), cluster.describe());
         }
     }
 

@@ -175,7 +175,7 @@ public final class SimulatedNode {
     /** The power goes in the middle of the disk's work, if it has any in the next moment. */
     void losePowerMidWrite() {
         powerFailing = true;
-        disk.failAfter(world.random.nextInt(6));
+        disk.failAfter(world.between(1, 16) - 1);
         world.after(50 * World.MILLI, () -> {
             if (powerFailing) {
                 losePower();

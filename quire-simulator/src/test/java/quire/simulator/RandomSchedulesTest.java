@@ -1,0 +1,43 @@
+package quire.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class RandomSchedulesTest {
+    @Test
+    void threeThousandSchedulesKeepEveryPromise() {
+        int threads = Runtime.getRuntime().availableProcessors();
+
+        assertThat(Campaign.run(1, 3000, threads, false).values()).isEmpty();
+    }
+
+    @Test
+    void aSeedGivesTheSameHistoryEveryTimeTracedOrNot() {
+        Set<Long> digests = new HashSet<>();
+        for (long seed = 1; seed <= 30; seed++) {
+            long digest = Schedule.run(seed, null);
+
+            assertThat(Schedule.run(seed, _ -> {})).as("seed %d", seed).isEqualTo(digest);
+            assertThat(digests.add(digest)).isTrue();
+        }
+    }
+
+    /** The order of {@code Set.of} and of identity hashes differs only between processes. */
+    @Test
+    void anotherProcessReplaysTheSameHistory() throws IOException {
+        String java = System.getProperty("java.home") + "/bin/java";
+        for (long seed = 1; seed <= 4; seed++) {
+            Process replay = new ProcessBuilder(
+                            java, "-cp", System.getProperty("java.class.path"), Campaign.class.getName(), "--seed", "" + seed)
+                    .redirectErrorStream(true)
+                    .start();
+
+            assertThat(replay.inputReader().readAllLines().getLast())
+                    .contains("%016x".formatted(Schedule.run(seed, null)));
+        }
+    }
+}
