@@ -19,6 +19,10 @@ record Cut(long offset, long timeMillis, long bytesBefore, Payload.Trim everythi
         BatchInfo first = offset >= everything.startOffset()
                 ? null
                 : replica.firstBatchAfter(everything.partitionId(), offset, timeMillis, bytesBefore);
+        // Finding no batch to keep is not the same as finding no partition.
+        if (replica.state().partition(everything.partitionId()) == null) {
+            return new Payload.Trim(everything.partitionId(), 0, 0, 0);
+        }
         if (first == null || first.baseOffset() >= everything.startOffset()) {
             return everything;
         }

@@ -1,8 +1,11 @@
 package quire.broker;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -56,6 +59,20 @@ final class FairQueue<T> {
             }
         }
         return null;
+    }
+
+    /** Removes, in order, all the work of each tenant whose next piece matches. */
+    List<T> dropLines(Predicate<T> isOverdue) {
+        List<T> dropped = new ArrayList<>();
+        for (Iterator<Line<T>> turns = byTurn.iterator(); turns.hasNext(); ) {
+            Line<T> line = turns.next();
+            if (isOverdue.test(line.items.element().value())) {
+                line.items.forEach(item -> dropped.add(item.value()));
+                lines.remove(line.tenant);
+                turns.remove();
+            }
+        }
+        return dropped;
     }
 
     private T take(Line<T> line) {

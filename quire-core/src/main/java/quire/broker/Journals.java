@@ -55,14 +55,17 @@ final class Journals implements Store.Listener, ClusterState.Observer {
         }
     }
 
-    /** After an operator has accepted loss, only the chosen log is true. The others start again from it. */
+    /**
+     * After an operator has accepted loss, only the chosen log is true. The others start again from it, and so does an old
+     * copy of any disk that turns up later.
+     */
     private boolean predatesLoss(JournalRow row) {
         HostedJournal journal = hosted.get(row.id());
         if (row.lossEpoch() == 0 || (journal != null && journal.row().lossEpoch() == row.lossEpoch())) {
             return false;
         }
         Replica replica = node.store().replica(row.id());
-        return !row.hasDiskOf(node.self()) && replica.epochBefore(replica.end()) < row.lossEpoch();
+        return !row.isChosenAfterLoss(node.self().node()) && replica.epochBefore(replica.end()) < row.lossEpoch();
     }
 
     private void drop(int id) {

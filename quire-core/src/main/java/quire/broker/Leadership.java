@@ -148,6 +148,7 @@ final class Leadership implements LedJournal {
         if (isStuck()) {
             refuseAll(Outcome.TIMED_OUT, Outcome.UNAVAILABLE);
         }
+        writes.refuseOverdue(STUCK_TICKS * Ticks.MILLIS * 1_000_000L);
         costPerSecond += LOAD_SMOOTHING * ((writes.totalCost() - costAtLastTick) * Ticks.PER_SECOND - costPerSecond);
         costAtLastTick = writes.totalCost();
     }

@@ -140,6 +140,18 @@ final class WritePath {
         }
     }
 
+    /**
+     * A journal that is slow but not stuck would otherwise serve only requests whose clients have given up. A tenant's
+     * later writes go too, so that none overtakes one that was refused.
+     */
+    void refuseOverdue(long limitNanos) {
+        if (hasWaiting()) {
+            long nowNanos = node.host().elapsedNanos();
+            waiting.dropLines(write -> nowNanos - write.arrivedNanos() > limitNanos)
+                    .forEach(write -> journal.refuse(write, Outcome.UNAVAILABLE));
+        }
+    }
+
     void refuseAll(Outcome ifAppended, Outcome ifNot) {
         while (!appended.isEmpty()) {
             journal.refuse(release().write(), ifAppended);

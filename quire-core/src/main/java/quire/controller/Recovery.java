@@ -62,7 +62,7 @@ final class Recovery {
             JournalRow elected = crown(longest, row);
             // The other logs may disagree with the winner's, so neither their incarnations nor their disks count now.
             return elected.withInSync(elected.inSync().stream()
-                            .map(member -> member.equals(longest.from()) ? member : new Member(member.node(), 0, 0))
+                            .map(member -> member.equals(longest.from()) ? member : Member.placeholder(member.node()))
                             .toList())
                     .withLossAccepted();
         });

@@ -51,6 +51,12 @@ public record JournalRow(
         return member != null && member.disk() == restarted.disk();
     }
 
+    /** Whether an operator has chosen this node's log to go on with, and no other replica has caught up with it yet. */
+    public boolean isChosenAfterLoss(int node) {
+        Member member = memberOn(node);
+        return member != null && !member.isPlaceholder() && inSync.stream().anyMatch(Member::isPlaceholder);
+    }
+
     public JournalRow withLeader(int newLeader) {
         return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch);
     }

@@ -7,6 +7,15 @@ package quire.model;
  * @param disk changes whenever the node knows that its disk was empty or lost something
  */
 public record Member(int node, long incarnation, long disk) {
+    /** Holds a node's place in an in-sync set, while matching none of its incarnations or disks. */
+    public static Member placeholder(int node) {
+        return new Member(node, 0, 0);
+    }
+
+    boolean isPlaceholder() {
+        return equals(placeholder(node));
+    }
+
     public void write(ByteWriter out) {
         out.int32(node).int64(incarnation).int64(disk);
     }

@@ -59,10 +59,10 @@ final class Consensus {
     }
 
     void afterEachCommit(Runnable action) {
- afterCommit = action;
- }
+        afterCommit = action;
+    }
 
-/** The share of proposals that are said to have failed, and then commit late. */
+    /** The share of proposals that are said to have failed, and then commit late. */
     void setFalseFailures(double share) {
         falseFailures = share;
     }
@@ -135,7 +135,7 @@ final class Consensus {
             if (committed.apply(changes, ClusterState.Observer.NONE)) {
                 world.note(() -> "COMMIT " + Trace.describe(changes));
                 cluster.invariants.onMetadata(before, committed.topology());
- afterCommit.run();
+                afterCommit.run();
             }
         }
     }

@@ -80,9 +80,9 @@ final class Inspector {
             Replica replica = process.store.existing(row.id());
             if (row.replicas().contains(node.id())) {
                 JournalHistory history = cluster.invariants.journal(row.id());
-whole &= isMember(node, row)
-&& replica != null
-&& replica.flushedEnd() >= (history.forfeited ? replica.committedEnd() : history.end())
+                whole &= isMember(node, row)
+                        && replica != null
+                        && replica.flushedEnd() >= (history.forfeited ? replica.committedEnd() : history.end())
                         && readAll(node, replica) != null;
             }
         }

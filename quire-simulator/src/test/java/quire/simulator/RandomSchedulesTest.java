@@ -32,7 +32,12 @@ class RandomSchedulesTest {
         String java = System.getProperty("java.home") + "/bin/java";
         for (long seed = 1; seed <= 4; seed++) {
             Process replay = new ProcessBuilder(
-                            java, "-cp", System.getProperty("java.class.path"), Campaign.class.getName(), "--seed", "" + seed)
+                            java,
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            Campaign.class.getName(),
+                            "--seed",
+                            "" + seed)
                     .redirectErrorStream(true)
                     .start();
 

@@ -117,7 +117,10 @@ final class Schedule {
         long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
         awaitSilence(
                 "writes to its disks",
-                () -> traffic() + cluster.nodes().stream().mapToLong(SimulatedNode::diskChanges).sum(),
+                () -> traffic()
+                        + cluster.nodes().stream()
+                                .mapToLong(SimulatedNode::diskChanges)
+                                .sum(),
                 ofSeconds(mostBytes / SORTED_BYTES_PER_SECOND));
     }
 
@@ -127,7 +130,9 @@ final class Schedule {
             long time = world.now();
         };
         cluster.awaitNone(
-                () -> world.now() - last.time >= SILENCE ? Optional.empty() : Optional.of("an idle cluster still " + what),
+                () -> world.now() - last.time >= SILENCE
+                        ? Optional.empty()
+                        : Optional.of("an idle cluster still " + what),
                 () -> {
                     operator.tidyUp(world.now());
                     if (activity.getAsLong() != last.count) {

@@ -17,6 +17,7 @@ import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.CommittedBatch;
 import quire.model.JournalRow;
+import quire.model.NodeInfo;
 import quire.model.Topic;
 
 /** One partition as clients see it. Every answer that passes through here is checked against what was committed. */
@@ -192,6 +193,13 @@ public final class SimulatedPartition {
             texts.addAll(cluster.await(readVia(leader(), start + texts.size(), 1 << 20)));
         }
         return texts;
+    }
+
+    /** Makes a replica the leader, by putting the others in maintenance, and reads all that it retains. */
+    public List<String> consumeAllFrom(SimulatedNode node) {
+        replicas().stream().filter(other -> other != node).forEach(other -> other.setDuty(NodeInfo.Duty.MAINTENANCE));
+        cluster.runUntil(() -> row().leader() == node.id(), ofSeconds(5));
+        return consumeAll();
     }
 
     /** Asks a node that claims to lead where the partition ends. Empty if it can't confirm that it does. */

@@ -3,10 +3,8 @@ package quire.simulator.scenarios;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus;
-import quire.model.NodeInfo;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -23,14 +21,6 @@ class CatchUpTest extends OneJournalStory {
         return node.broker().status().counters().copiedBytes();
     }
 
-    private List<String> consumeAllFrom(SimulatedNode node) {
-        orders.replicas().stream()
-                .filter(other -> other != node)
-                .forEach(other -> other.setDuty(NodeInfo.Duty.MAINTENANCE));
-        cluster.runUntil(() -> orders.leader() == node, ofSeconds(5));
-        return orders.consumeAll();
-    }
-
     @Test
     void aReplicaThatMissedLittleIsFedFromTheTail() {
         c.kill();
@@ -39,7 +29,7 @@ class CatchUpTest extends OneJournalStory {
         cluster.healAndSettle();
 
         assertThat(bytesCopiedBy(c)).isZero();
-        assertThat(consumeAllFrom(c)).isEqualTo(written);
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(written);
     }
 
     @Test
@@ -52,7 +42,7 @@ class CatchUpTest extends OneJournalStory {
         cluster.healAndSettle();
 
         assertThat(bytesCopiedBy(c)).isBetween(100L * 500, 101L * 600);
-        assertThat(consumeAllFrom(c)).hasSize(300);
+        assertThat(orders.consumeAllFrom(c)).hasSize(300);
     }
 
     @Test
@@ -73,7 +63,7 @@ class CatchUpTest extends OneJournalStory {
         orders.produce(payment).awaitAcknowledged();
         orders.fill(100);
         cluster.healAndSettle();
-        consumeAllFrom(c);
+        orders.consumeAllFrom(c);
 
         assertThat(orders.produce(payment).awaitAcknowledged()).isZero();
     }
@@ -90,7 +80,7 @@ class CatchUpTest extends OneJournalStory {
         c.losePower();
         cluster.healAndSettle();
 
-        assertThat(consumeAllFrom(c)).isEqualTo(written);
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(written);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quire.broker.Outcome;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
 
@@ -44,6 +45,21 @@ class FairnessTest {
         few.getLast().awaitAcknowledged();
 
         assertThat(many.stream().filter(Attempt::wasAcknowledged).count()).isBetween(180L, 230L);
+    }
+
+    @Test
+    void anOverloadedJournalRefusesItsBacklogBeforeClientsGiveUpOnIt() {
+        var cluster = SimulatedCluster.withNodes(3).start();
+        var hot = cluster.createPartition("hot.events");
+        cluster.nodes().forEach(node -> node.slowDisk(ofMillis(100)));
+
+        var backlog = IntStream.range(0, 2000)
+                .mapToObj(_ -> hot.produce("x".repeat(1000)))
+                .toList();
+
+        assertThat(backlog.getLast().awaitOutcome()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(backlog).allMatch(attempt -> attempt.latency().compareTo(ofSeconds(3)) < 0);
+        assertThat(backlog.stream().dropWhile(Attempt::wasAcknowledged)).noneMatch(Attempt::wasAcknowledged);
     }
 
     @Test

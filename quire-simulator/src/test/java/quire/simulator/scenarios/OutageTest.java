@@ -103,6 +103,30 @@ class OutageTest extends OneJournalStory {
     }
 
     @Test
+    void aDiskFromBeforeAcceptedLossDoesNotBringBackWhatWasGivenUp() {
+        c.kill();
+        orders.awaitInSync(a, b);
+        orders.produce("given up").awaitAcknowledged();
+        orders.produce("given up too").awaitAcknowledged();
+        var beforeLoss = a.copyDisk();
+        a.kill();
+        b.wipeDisk();
+        b.start();
+        c.start();
+        assertItKeepsWaiting();
+        cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
+        cluster.healAndSettle();
+        orders.produce("paid").awaitAcknowledged();
+        b.kill();
+        orders.awaitInSync(a, c);
+
+        a.replaceDisk(beforeLoss);
+        cluster.healAndSettle();
+
+        assertThat(orders.consumeAllFrom(a)).containsExactly("paid");
+    }
+
+    @Test
     void lossIsNotAcceptedWhileThereIsALeader() {
         assertThat(cluster.administer(new AdminCommand.AcceptLoss(orders.journal()))
                         .code())

@@ -1,0 +1,93 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.broker.Outcome;
+import quire.model.Message;
+import quire.simulator.SimulatedNode;
+import quire.storage.SimulatedDisk;
+
+class DiskTroubleTest extends OneJournalStory {
+    /** Somewhere in the oldest of the large files, which holds only batches that have left the cache. */
+    private static String flipOldBatch(SimulatedDisk disk) {
+        String name = disk.list().entrySet().stream()
+                .filter(file -> file.getKey().contains(".log") && file.getValue() > 8000)
+                .findFirst()
+                .orElseThrow()
+                .getKey();
+        disk.flipBit(name, 4000);
+        return "flipped a bit in " + name;
+    }
+
+    private long bytesCopiedBy(SimulatedNode node) {
+        return node.broker().status().counters().copiedBytes();
+    }
+
+    @Test
+    void aDamagedBatchIsNeverServedAndIsMendedFromAnotherReplica() {
+        var written = orders.fill(100);
+        a.damageDisk(DiskTroubleTest::flipOldBatch);
+
+        assertThat(cluster.await(orders.readVia(a, 0, 1 << 20))).hasSizeLessThan(100);
+        cluster.runFor(ofMillis(100));
+
+        assertThat(orders.leader()).isEqualTo(a);
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void damageThatNobodyReadsIsFoundAndMendedAllTheSame() {
+        orders.fill(100);
+        c.damageDisk(DiskTroubleTest::flipOldBatch);
+
+        cluster.runUntil(() -> bytesCopiedBy(c) > 0, ofSeconds(40));
+    }
+
+    @Test
+    void aNewReplicaTurnsToAFollowerForWhatIsDamagedOnTheLeader() {
+        c.wipeDisk();
+        var written = orders.fill(100);
+        var repairs = cluster.network()
+                .hold(sent -> sent.from() == b.id()
+                        && sent.to() == a.id()
+                        && sent.message().lane() == Message.Lane.BULK);
+        a.damageDisk(DiskTroubleTest::flipOldBatch);
+
+        c.start();
+        orders.awaitInSync(a, b, c);
+
+        assertThat(repairs.size()).isPositive();
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(written);
+    }
+
+    @Test
+    void aLeaderWithAFullDiskMakesWayForTheOthers() {
+        orders.fill(10);
+
+        a.fillDisk(0);
+        orders.awaitLeaderOtherThan(a);
+        orders.produce("paid").awaitAcknowledged();
+
+        assertThat(orders.inSync()).containsExactlyInAnyOrder(b, c);
+        a.freeDisk();
+        orders.awaitInSync(a, b, c);
+    }
+
+    @Test
+    void whenAllDisksAreFullWritesAreRefusedUntilThereIsRoom() {
+        var written = orders.fill(10);
+
+        List.of(a, b, c).forEach(node -> node.fillDisk(1000));
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.produce("refused").awaitOutcome()).isEqualTo(Outcome.DISK_FULL);
+        assertThat(orders.consumeAll()).isEqualTo(written);
+
+        List.of(a, b, c).forEach(SimulatedNode::freeDisk);
+        cluster.runFor(ofSeconds(2));
+        assertThat(orders.produce("paid").awaitAcknowledged()).isEqualTo(10);
+    }
+}
