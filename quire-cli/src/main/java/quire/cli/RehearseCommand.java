@@ -2,9 +2,11 @@ package quire.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import quire.model.Address;
@@ -34,15 +36,17 @@ final class RehearseCommand implements Callable<Integer> {
         LocalLayout layout = LocalLayout.onFreePorts(dir, 3);
         var controllers = new TreeMap<Integer, Address>();
         layout.ids().forEach(id -> controllers.put(id, layout.address(id)));
+        var nodes = new ArrayList<Node>();
         for (int id : layout.ids()) {
-            Node.start(new NodeConfig(id, layout.data(id), layout.address(id), controllers, Settings.DEFAULTS));
+            nodes.add(Node.start(new NodeConfig(id, layout.data(id), layout.address(id), controllers, Settings.DEFAULTS)));
         }
-        for (String command : SCRIPT) {
-            int exitCode = Quire.commandLine().execute((command + " --bootstrap " + layout.bootstrap()).split(" "));
-            if (exitCode != 0) {
-                return exitCode;
-            }
+        boolean played = SCRIPT.stream()
+                .map(command -> command + " --bootstrap " + layout.bootstrap())
+                .allMatch(line -> Quire.commandLine().execute(line.split(" ")) == 0);
+        // The JVM can crash if other threads go on linking classes while it writes the archive.
+        try (var stoppers = Executors.newCachedThreadPool()) {
+            nodes.forEach(node -> stoppers.execute(node::stop));
         }
-        return 0;
+        return played ? 0 : CommandFailure.FAILED;
     }
 }
