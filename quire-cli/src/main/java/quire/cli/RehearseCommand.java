@@ -38,7 +38,8 @@ final class RehearseCommand implements Callable<Integer> {
         layout.ids().forEach(id -> controllers.put(id, layout.address(id)));
         var nodes = new ArrayList<Node>();
         for (int id : layout.ids()) {
-            nodes.add(Node.start(new NodeConfig(id, layout.data(id), layout.address(id), controllers, Settings.DEFAULTS)));
+            nodes.add(Node.start(
+                    new NodeConfig(id, layout.data(id), layout.address(id), controllers, Settings.DEFAULTS)));
         }
         boolean played = SCRIPT.stream()
                 .map(command -> command + " --bootstrap " + layout.bootstrap())
