@@ -24,6 +24,8 @@ final class MetadataFeed {
     private final Set<Integer> foreignVoters = new HashSet<>();
     private long tick;
     private long pullAgainTick;
+    private int pulledFrom;
+    private long offeredVersion;
 
     MetadataFeed(NodeContext node, ClusterState.Observer topics, Runnable onAdvance) {
         this.node = node;
@@ -39,7 +41,7 @@ final class MetadataFeed {
     }
 
     void tick() {
-        if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController())) {
+        if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController() && !isPullOverdue())) {
             return;
         }
         Hello hello = new Hello(
@@ -60,11 +62,20 @@ final class MetadataFeed {
             onForeignNode(voter);
             return false;
         }
-        if (version > cluster.version() && tick >= pullAgainTick) {
+        // After an unanswered pull, the other voters get the first chance.
+        long dueTick = pullAgainTick + (voter == pulledFrom && isPullOverdue() ? PULL_PATIENCE_TICKS : 0);
+        if (version > cluster.version() && tick >= dueTick) {
+            pulledFrom = voter;
+            offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
             node.send(voter, new Pull(cluster.version()));
         }
         return true;
+    }
+
+    /** Hearing a controller doesn't mean reaching it. A hello then brings the other voters' offers. */
+    private boolean isPullOverdue() {
+        return cluster.version() < offeredVersion && tick >= pullAgainTick;
     }
 
     /** It takes most of the voters to show that this disk is the odd one out. */
