@@ -114,8 +114,7 @@ final class FollowerFeed {
 
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */
     void tick(long round) {
-        boolean upToDate =
-                progress.flushedEnd == log.end() && knownCommittedEnd >= log.committedEnd() && progress.round >= round;
+        boolean upToDate = hasSentEverything() && progress.flushedEnd == log.end() && knownCommittedEnd >= log.committedEnd() && progress.round >= round;
         if (upToDate && !progress.diskFull) {
             progress.silentTicks = 0;
             return;

@@ -3,8 +3,11 @@ package quire.simulator.scenarios;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus;
+import quire.replication.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
@@ -43,6 +46,25 @@ class CatchUpTest extends OneJournalStory {
 
         assertThat(bytesCopiedBy(c)).isBetween(100L * 500, 101L * 600);
         assertThat(orders.consumeAllFrom(c)).hasSize(300);
+    }
+
+    @Test
+    void aReplicaThatDrewLevelJustAsTheTailMovedOnJoinsAnIdleJournal() {
+        var busy = cluster.createPartitionOn("busy", Map.of(), List.of(a, b, c));
+        c.kill();
+        orders.fill(3);
+        var answers = cluster.network().hold(sent -> sent.from() == c.id()
+                && sent.message() instanceof ReplicationMessage message
+                && message.journal() == orders.journal());
+        c.start();
+        cluster.runUntil(() -> answers.size() >= 2, ofSeconds(2));
+        answers.deliverOldest();
+        busy.fill(100);
+
+        // First a description of its log that is now too old to stream from, then word that it has everything.
+        answers.deliver();
+
+        orders.awaitInSync(a, b, c);
     }
 
     @Test
