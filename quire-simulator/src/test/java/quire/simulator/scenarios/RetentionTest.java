@@ -83,6 +83,19 @@ class RetentionTest extends OneJournalStory {
     }
 
     @Test
+    void aTrimThatFindsItsPartitionDeletedAsksForNothingMore() {
+        orders.fill(100);
+        List.of(a, b, c).forEach(node -> node.slowDisk(ofMillis(50)));
+        IntStream.range(0, 50).forEach(_ -> orders.readVia(a, 0, 1));
+        var queuedBehindThose = orders.trimVia(a, 1);
+
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+        cluster.await(queuedBehindThose);
+
+        assertThat(orders.startOffset()).isLessThanOrEqualTo(1);
+    }
+
+    @Test
     void aReplicaWhoseClockRanOnDuringAnOutageExpiresNothingEarly() {
         var logs = keptBy(Topic.RETENTION_MS, 30_000);
         c.kill();
