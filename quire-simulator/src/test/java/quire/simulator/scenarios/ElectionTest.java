@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.controller.ControlMessage;
-import quire.model.NodeInfo;
+import quire.model.AdminCommand;
 import quire.model.Topic;
 import quire.simulator.SimulatedNode;
 
@@ -99,8 +99,8 @@ class ElectionTest extends OneJournalStory {
 
     @Test
     void aDeadIncarnationsLateGreetingDisturbsItsSuccessorOnlyBriefly() {
-        var brief = cluster.createPartitionOn("brief", Map.of(Topic.RETENTION_MS, "20000"), List.of(a, b, c));
-        brief.fill(3);
+        cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, "20000"), List.of()));
+orders.fill(3);
         var greetings = cluster.network().hold(sent -> sent.message() instanceof ControlMessage.Hello);
         c.restart();
         cluster.runFor(ofMillis(50));
@@ -113,8 +113,7 @@ class ElectionTest extends OneJournalStory {
         cluster.healAndSettle();
 
         // The successor took up its replicas a second time. Their retention must still be scheduled.
-        brief.replicas().stream().filter(node -> node != c).forEach(node -> node.setDuty(NodeInfo.Duty.MAINTENANCE));
-        cluster.runUntil(() -> brief.leader() == c, ofSeconds(5));
-        cluster.runUntil(() -> brief.startOffset() == 3, ofSeconds(30));
+        assertThat(orders.consumeAllFrom(c)).hasSize(3);
+        cluster.runUntil(() -> orders.startOffset() == 3, ofSeconds(30));
     }
 }

@@ -89,6 +89,7 @@ class ReplicaMoveTest extends OneJournalStory {
         cluster.runUntil(() -> orders.inSync().contains(newcomer), ofSeconds(5));
         a.setDuty(NodeInfo.Duty.NORMAL);
         newcomer.setDuty(NodeInfo.Duty.DECOMMISSION);
+        cluster.runFor(ofSeconds(2));
         int epoch = orders.row().epoch();
 
         yields.close();
