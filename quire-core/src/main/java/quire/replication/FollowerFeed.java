@@ -114,7 +114,10 @@ final class FollowerFeed {
 
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */
     void tick(long round) {
-        boolean upToDate = hasSentEverything() && progress.flushedEnd == log.end() && knownCommittedEnd >= log.committedEnd() && progress.round >= round;
+        boolean upToDate = hasSentEverything()
+                && progress.flushedEnd == log.end()
+                && knownCommittedEnd >= log.committedEnd()
+                && progress.round >= round;
         if (upToDate && !progress.diskFull) {
             progress.silentTicks = 0;
             return;

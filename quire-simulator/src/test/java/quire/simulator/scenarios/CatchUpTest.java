@@ -53,9 +53,10 @@ class CatchUpTest extends OneJournalStory {
         var busy = cluster.createPartitionOn("busy", Map.of(), List.of(a, b, c));
         c.kill();
         orders.fill(3);
-        var answers = cluster.network().hold(sent -> sent.from() == c.id()
-                && sent.message() instanceof ReplicationMessage message
-                && message.journal() == orders.journal());
+        var answers = cluster.network()
+                .hold(sent -> sent.from() == c.id()
+                        && sent.message() instanceof ReplicationMessage message
+                        && message.journal() == orders.journal());
         c.start();
         cluster.runUntil(() -> answers.size() >= 2, ofSeconds(2));
         answers.deliverOldest();

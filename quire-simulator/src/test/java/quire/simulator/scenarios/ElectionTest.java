@@ -99,8 +99,9 @@ class ElectionTest extends OneJournalStory {
 
     @Test
     void aDeadIncarnationsLateGreetingDisturbsItsSuccessorOnlyBriefly() {
-        cluster.administer(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, "20000"), List.of()));
-orders.fill(3);
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                orders.topic().number(), Map.of(Topic.RETENTION_MS, "20000"), List.of()));
+        orders.fill(3);
         var greetings = cluster.network().hold(sent -> sent.message() instanceof ControlMessage.Hello);
         c.restart();
         cluster.runFor(ofMillis(50));
