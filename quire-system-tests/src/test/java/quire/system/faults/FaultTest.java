@@ -1,0 +1,103 @@
+package quire.system.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static quire.system.faults.FaultKind.*;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quire.system.Directories;
+import quire.system.Processes;
+
+/** Every kind of fault, once, on five nodes under load. Each case is a short run of {@code bin/faults}. */
+class FaultTest {
+    private static final int NODES = 5;
+    private static final int CORES_PER_CLUSTER = 6;
+    private static final Duration CAMPAIGN_LIMIT = Duration.ofMinutes(20);
+    private static final Semaphore CLUSTERS =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_CLUSTER), true);
+
+    /** Kinds that need the same equipment share a cluster, to save starting one for each. */
+    enum Case {
+        KILLS(KILL, KILL_AND_RESTART_AT_ONCE, SIGTERM, KILL_ALL, KILL_ALL_ONE_STAYS_DOWN, ROLLING_KILLS),
+        PAUSES(SHORT_PAUSE, LONG_PAUSE, MINUTE_PAUSE),
+        ISOLATION(ISOLATE, ISOLATE_FROM_PEERS, DEAF, MUTE),
+        PARTIAL_CUTS(ONE_WAY_CUT, ONE_WAY_DIALLING, TWO_NODE_CUT, OVERLAPPING),
+        OLD_DISKS(OLD_DISK, OLD_DISK_COPIED_LIVE, OLD_DISK_STARTS_FIRST, OLD_DISK_MEETS_LAGGARD),
+        EMPTY_DISKS(EMPTY_DISK, EMPTY_DISK_STARTS_FIRST),
+        DAMAGED_FILES(FLIPPED_BYTES, FLIPPED_BYTES_WHILE_RUNNING, TRUNCATED_FILES),
+        BAD_FLUSHES(SLOW_DISK, FAILED_FLUSH),
+        FULL_DISKS(FULL_DISK),
+        POWER_CUTS(POWER_CUT, POWER_CUT_ALL, POWER_CUT_ALL_MID_FLUSH);
+
+        final List<FaultKind> kinds;
+
+        Case(FaultKind... kinds) {
+            this.kinds = List.of(kinds);
+        }
+    }
+
+    @Test
+    void everyKindOfFaultIsInSomeCase() {
+        assertThat(Stream.of(Case.values()).flatMap(each -> each.kinds.stream()))
+                .containsExactlyInAnyOrder(FaultKind.values());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    @Execution(ExecutionMode.CONCURRENT)
+    void promisesHoldThrough(Case faults) throws IOException {
+        assertPromisesHold(faults.kinds, "--seed", "1");
+    }
+
+    /** This seed slows each flush to 0.3 s, then twice to 2 s, and then hangs them. */
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void aSlowDiskUnderTheControllersLeaderDoesNotSlowItsOwnFailover() throws IOException {
+        assertPromisesHold(List.of(SLOW_DISK), "--seed", "2", "--aims", "CONTROLLER", "--faults", "4");
+    }
+
+    private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {
+        Set<Equipment> available = Equipment.available(Sandbox.isPermitted());
+        for (FaultKind kind : kinds) {
+            Optional<String> obstacle = kind.obstacle(available, NODES);
+            obstacle.ifPresent(why -> System.err.println("Skipping " + kinds + ": " + why));
+            assumeTrue(obstacle.isEmpty(), obstacle.orElse(""));
+        }
+        Path home = Directories.temporary("quire-faults");
+        Path report = home.resolve("report.txt");
+        String names = kinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
+        List<String> arguments = new ArrayList<>(List.of(options));
+        arguments.addAll(List.of("--nodes", "" + NODES, "--kinds", names, "--dir", home.toString()));
+
+        int exitCode;
+        CLUSTERS.acquireUninterruptibly();
+        try {
+            Process campaign =
+                    Processes.start(FaultsCommand.sandboxed(arguments, home).redirectOutput(report.toFile()));
+            exitCode = Processes.awaitExit(campaign, CAMPAIGN_LIMIT, "the campaign in " + home);
+        } finally {
+            CLUSTERS.release();
+            Directories.delete(home.resolve(Testbed.FOLDER));
+        }
+
+        assertThat(exitCode)
+                .withFailMessage("%s%nThe history and the logs are in %s", Files.readString(report), home)
+                .isZero();
+        Directories.delete(home);
+    }
+}
