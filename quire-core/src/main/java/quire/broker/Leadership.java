@@ -28,7 +28,7 @@ final class Leadership implements LedJournal {
 
     private static final int HANDOVER_TICKS = Ticks.PER_SECOND;
     private static final int READ_COST = 16 << 10;
-    private static final double LOAD_SMOOTHING = 0.02;
+    private static final double LOAD_SMOOTHING = 0.2;
 
     /** Waits for a position to be committed, or for a round to be confirmed. */
     private record Waiter(long mark, Consumer<Outcome> done) {}

@@ -99,7 +99,7 @@ final class ActiveController {
         switch (message) {
             case Pong(boolean stopping, var loads) -> {
                 detector.answered(node, stopping);
-                balancer.report(node.id(), loads, state.topology());
+                balancer.report(node.id(), loads);
                 if (stopping && node.liveness() == NodeInfo.Liveness.LIVE) {
                     decideSoon();
                 }

@@ -3,22 +3,20 @@ package quire.partition;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
 import quire.model.OffsetRange;
+import quire.model.PartitionMap;
 import quire.model.Payload;
 
 /** The partitions of one journal after its entries before {@link #position}. The engine thread changes it. */
 public final class JournalState {
-    private final Map<Long, Partition> partitions = new ConcurrentHashMap<>();
+    private final PartitionMap<Partition> partitions = new PartitionMap<>();
     private final ProducerTable producers = new ProducerTable();
     private long position;
     private int epoch;
@@ -48,7 +46,7 @@ public final class JournalState {
     }
 
     public Collection<Partition> partitions() {
-        return Collections.unmodifiableCollection(partitions.values());
+        return partitions.values();
     }
 
     /** Any thread may ask. */
@@ -88,7 +86,7 @@ public final class JournalState {
     }
 
     private void append(Entry entry, Payload.Batch batch) {
-        partitions.computeIfAbsent(batch.partitionId(), Partition::new).append(batch.bytes(), entry.timeMillis());
+        partitions.getOrCreate(batch.partitionId(), Partition::new).append(batch.bytes(), entry.timeMillis());
         changedPartitions.add(batch.partitionId());
         if (Batches.producerId(batch.bytes()) >= 0) {
             producers.record(entry, batch);

@@ -6,10 +6,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
+import quire.model.PartitionMap;
 
 /**
  * One replica's index entries in memory: those that the on-disk index doesn't have yet, and those whose batches are
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Memtable {
     private final int replica;
-    private final Map<Long, RecentBatches> recent = new ConcurrentHashMap<>();
+    private final PartitionMap<RecentBatches> recent = new PartitionMap<>();
     /** For each recent batch, oldest first, its partition. */
     private final ObjectArrayFIFOQueue<RecentBatches> commitOrder = new ObjectArrayFIFOQueue<>();
 
@@ -67,11 +66,7 @@ final class Memtable {
     }
 
     void addCommitted(IndexEntry entry) {
-        RecentBatches partition = recent.get(entry.partitionId());
-        if (partition == null) {
-            partition = new RecentBatches(replica, entry.partitionId());
-            recent.put(entry.partitionId(), partition);
-        }
+        RecentBatches partition = recent.getOrCreate(entry.partitionId(), id -> new RecentBatches(replica, id));
         if (partition.add(entry)) {
             changed.add(partition);
         }

@@ -1,6 +1,7 @@
 package quire.kafka;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * The front end's settings.
@@ -12,6 +13,7 @@ import java.time.Duration;
  *     other requests half as much.
  * @param idleTimeout closes a connection that asks nothing for this long
  * @param stallTimeout closes a connection that takes this long to finish sending a request, or to read a reply
+ * @param restNanos how long a busy event loop rests between turns just now
  */
 public record KafkaConfig(
         String bindHost,
@@ -21,31 +23,71 @@ public record KafkaConfig(
         int defaultPartitions,
         long memoryBytes,
         Duration idleTimeout,
-        Duration stallTimeout) {
+        Duration stallTimeout,
+        LongSupplier restNanos) {
 
     public static KafkaConfig defaults(String bindHost, int port) {
         Runtime runtime = Runtime.getRuntime();
         int threads = Math.clamp(runtime.availableProcessors() / 2, 1, 4);
         long memoryBytes = Math.min(runtime.maxMemory() / 12, 512 << 20);
         return new KafkaConfig(
-                bindHost, port, threads, false, 1, memoryBytes, Duration.ofMinutes(10), Duration.ofSeconds(30));
+                bindHost,
+                port,
+                threads,
+                false,
+                1,
+                memoryBytes,
+                Duration.ofMinutes(10),
+                Duration.ofSeconds(30),
+                () -> 0);
     }
 
     public KafkaConfig withThreads(int count) {
         return new KafkaConfig(
-                bindHost, port, count, autoCreateTopics, defaultPartitions, memoryBytes, idleTimeout, stallTimeout);
+                bindHost,
+                port,
+                count,
+                autoCreateTopics,
+                defaultPartitions,
+                memoryBytes,
+                idleTimeout,
+                stallTimeout,
+                restNanos);
     }
 
     public KafkaConfig withTopicDefaults(boolean autoCreate, int partitions) {
-        return new KafkaConfig(bindHost, port, threads, autoCreate, partitions, memoryBytes, idleTimeout, stallTimeout);
+        return new KafkaConfig(
+                bindHost, port, threads, autoCreate, partitions, memoryBytes, idleTimeout, stallTimeout, restNanos);
     }
 
     public KafkaConfig withMemoryBytes(long bytes) {
         return new KafkaConfig(
-                bindHost, port, threads, autoCreateTopics, defaultPartitions, bytes, idleTimeout, stallTimeout);
+                bindHost,
+                port,
+                threads,
+                autoCreateTopics,
+                defaultPartitions,
+                bytes,
+                idleTimeout,
+                stallTimeout,
+                restNanos);
     }
 
     public KafkaConfig withTimeouts(Duration idle, Duration stall) {
-        return new KafkaConfig(bindHost, port, threads, autoCreateTopics, defaultPartitions, memoryBytes, idle, stall);
+        return new KafkaConfig(
+                bindHost, port, threads, autoCreateTopics, defaultPartitions, memoryBytes, idle, stall, restNanos);
+    }
+
+    public KafkaConfig withPace(LongSupplier rest) {
+        return new KafkaConfig(
+                bindHost,
+                port,
+                threads,
+                autoCreateTopics,
+                defaultPartitions,
+                memoryBytes,
+                idleTimeout,
+                stallTimeout,
+                rest);
     }
 }

@@ -37,7 +37,7 @@ public final class KafkaServer implements AutoCloseable {
     public static KafkaServer start(
             KafkaConfig config, Broker broker, Supplier<QuorumView> quorum, List<ApiHandler> extraHandlers)
             throws IOException {
-        ClientPort port = new ClientPort(config, () -> broker.standing().admitsClients());
+        ClientPort port = new ClientPort(config, () -> broker.standing().admitsClients(), config.restNanos());
         Directory directory = new Directory(broker);
         TopicAdmin topics = new TopicAdmin(directory, config);
         FetchApi fetch = new FetchApi(directory, port.loops(), config.memoryBytes());

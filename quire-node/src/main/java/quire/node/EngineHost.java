@@ -22,6 +22,7 @@ import quire.model.Member;
 import quire.model.Message;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.pacing.Pace;
 import quire.peer.PeerLinks;
 import quire.peer.Sockets;
 import quire.storage.FileDisk;
@@ -38,7 +39,8 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private static final int HEAP_BYTES_PER_PRODUCER = 8 * 240;
 
     private final Fuse fuse;
-    private final EventLoop loop = Sockets.newLoop("engine");
+    private final Pace pace = new Pace();
+    private final EventLoop loop = Sockets.newLoop("engine", pace);
     private final Executor engineThread;
     private final Executor readers;
     private final Executor maintenance;
@@ -92,6 +94,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         voter = localVoter;
         links.listen();
         loop.scheduleWithFixedDelay(() -> fuse.run(engine::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+        loop.scheduleWithFixedDelay(() -> maintenance.execute(pace::review), 1, 1, TimeUnit.SECONDS);
+    }
+
+    Pace pace() {
+        return pace;
     }
 
     Broker broker() {

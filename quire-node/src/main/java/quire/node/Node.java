@@ -52,6 +52,7 @@ public final class Node implements NodeView {
         Settings settings = config.settings();
         KafkaConfig kafkaConfig = KafkaConfig.defaults(
                         config.bindHost(), config.address().port())
+                .withPace(host.pace())
                 .withTopicDefaults(
                         settings.get(Settings.TOPICS_AUTO_CREATE), settings.get(Settings.TOPICS_DEFAULT_PARTITIONS));
         if (settings.get(Settings.CLIENT_THREADS) > 0) {

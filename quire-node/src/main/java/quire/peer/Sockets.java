@@ -13,18 +13,18 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.model.Address;
+import quire.pacing.PacedIo;
 
 /** Opens the sockets between nodes, on epoll where there is one. */
 public final class Sockets {
@@ -44,11 +44,9 @@ public final class Sockets {
     }
 
     /** A loop that these sockets can run on. */
-    public static EventLoop newLoop(String threadName) {
+    public static EventLoop newLoop(String threadName, LongSupplier restNanos) {
         return new MultiThreadIoEventLoopGroup(
-                        1,
-                        new DefaultThreadFactory(threadName, true),
-                        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                        1, new DefaultThreadFactory(threadName, true), PacedIo.factory(restNanos))
                 .next();
     }
 

@@ -106,7 +106,7 @@ class PeerLinksTest {
 
     private final class Peer implements PeerLinks.Receiver {
         final BlockingQueue<String> seen = new LinkedBlockingQueue<>();
-        private final EventLoop loop = Sockets.newLoop("peer");
+        private final EventLoop loop = Sockets.newLoop("peer", () -> 0);
         private final long clusterId;
         private final PeerLinks links;
 

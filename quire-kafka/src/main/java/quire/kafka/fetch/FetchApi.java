@@ -46,9 +46,9 @@ public final class FetchApi implements Broker.Listener {
 
     @Override
     public void committed(long partitionId) {
-        Long key = Watches.keyOf(partitionId);
+
         for (int i = 0; i < watches.size(); i++) {
-            watches.get(i).committed(key);
+            watches.get(i).committed(partitionId);
         }
     }
 

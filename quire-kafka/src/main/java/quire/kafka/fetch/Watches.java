@@ -1,16 +1,14 @@
 package quire.kafka.fetch;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.net.Counter;
 import quire.kafka.net.Loop;
+import quire.model.PartitionMap;
 import quire.model.Topic;
 
 /** The partitions that one loop's consumers follow. The engine's thread only looks one up, and takes no lock. */
@@ -18,7 +16,7 @@ final class Watches {
     final Counter parkedFetches = new Counter();
 
     private final Loop loop;
-    private final Map<Long, Watch> byPartition = new ConcurrentHashMap<>();
+    private final PartitionMap<Watch> byPartition = new PartitionMap<>();
     private final Int2ObjectMap<Set<Watch>> byJournal = new Int2ObjectOpenHashMap<>();
 
     /** One partition's cursors. */
@@ -53,19 +51,13 @@ final class Watches {
         this.loop = loop;
     }
 
-    /** Partition ids differ mostly in their high bits, which a hash table would ignore. The mixing is one to one. */
-    static Long keyOf(long partitionId) {
-        return HashCommon.mix(partitionId);
-    }
-
     Watch attach(Cursor cursor, Topic topic, int index) {
         long partitionId = topic.partitionId(index);
         if (cursor.watch != null && cursor.watch.partitionId == partitionId) {
             return cursor.watch;
         }
         detach(cursor);
-        Watch watch =
-                byPartition.computeIfAbsent(keyOf(partitionId), _ -> new Watch(partitionId, topic.journalOf(index)));
+        Watch watch = byPartition.getOrCreate(partitionId, _ -> new Watch(partitionId, topic.journalOf(index)));
         if (watch.first == null) {
             byJournal.computeIfAbsent(watch.journal, _ -> new HashSet<>()).add(watch);
         } else {
@@ -94,14 +86,14 @@ final class Watches {
         cursor.previousWatcher = null;
         cursor.nextWatcher = null;
         if (watch.first == null) {
-            byPartition.remove(keyOf(watch.partitionId));
+            byPartition.remove(watch.partitionId);
             byJournal.get(watch.journal).remove(watch);
         }
     }
 
     /** On the engine's thread. */
-    void committed(Long key) {
-        Watch watch = byPartition.get(key);
+    void committed(long partitionId) {
+        Watch watch = byPartition.get(partitionId);
         if (watch != null && watch.armed) {
             watch.armed = false;
             loop.execute(watch);
@@ -118,7 +110,7 @@ final class Watches {
     void deleted(Topic topic) {
         loop.execute(() -> {
             for (int index = 0; index < topic.partitionCount(); index++) {
-                Watch watch = byPartition.get(keyOf(topic.partitionId(index)));
+                Watch watch = byPartition.get(topic.partitionId(index));
                 if (watch != null) {
                     watch.run();
                 }

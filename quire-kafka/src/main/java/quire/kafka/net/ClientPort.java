@@ -10,9 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -25,10 +23,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
+import quire.pacing.PacedIo;
 
 /** The listening socket and the event loops behind it. */
 public final class ClientPort {
@@ -44,13 +44,11 @@ public final class ClientPort {
     private final Map<EventExecutor, Loop> loops = new LinkedHashMap<>();
     private @Nullable Channel listener;
 
-    public ClientPort(KafkaConfig config, BooleanSupplier admitsClients) {
+    public ClientPort(KafkaConfig config, BooleanSupplier admitsClients, LongSupplier restNanos) {
         this.config = config;
         this.admitsClients = admitsClients;
         group = new MultiThreadIoEventLoopGroup(
-                config.threads(),
-                new DefaultThreadFactory("kafka", true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                config.threads(), new DefaultThreadFactory("kafka", true), PacedIo.factory(restNanos));
         allocator =
                 new PooledByteBufAllocator(true, 0, config.threads(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
         group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config)));
