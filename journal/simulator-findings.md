@@ -9,7 +9,7 @@ Every one of these stories but that of 8 was seen to fail without its fix.
 | 1 | **Retention dropped fresh messages.** A replica's journal clock only ever rose, so one that ran on while the others were down stayed ahead, and expired data early once it led. | Seed 78: "trimmed early". Suspected when reading. | Followers take the leader's time, even backwards. A leader never stamps before its last entry. | `aReplicaWhoseClockRanOn…` |
 | 2 | **A replica could be in sync with nothing on its disk.** Taken from a node and given back within one epoch, it was admitted on the strength of the copy that it was about to drop. | Reading; then the story. | Removing a replica starts a new epoch. | `aReplicaThatIsTakenAwayAndGivenBack…` |
 | 3 | **An old disk brought back entries that an operator had given up**, since its disk id matched the in-sync member's. | Reading; then the story, in which the node crashed on an offset clash. | A log from before the loss is kept only by the chosen node, until another has caught up. | `aDiskFromBeforeAcceptedLoss…` |
-| 4 | A dead incarnation's late greeting made its successor take up its replicas twice. Partitions kept their places in the first retention queue, so the engine threw, or never trimmed them. | 5 exceptions in seeds 1..2000. | The queue checks that a place is its own. | `aDeadIncarnationsLateGreeting…` |
+| 4 | A dead incarnation's late greeting made its successor take up its replicas twice. Partitions kept their places in the first retention queue, so the engine threw, or never trimmed them. | 6 exceptions in seeds 1..2000. | The queue checks that a place is its own. | `aDeadIncarnationsLateGreeting…` |
 | 5 | Leadership went to and fro for ever, twice a second, when a move's target had to leave too. | Seed 199. | The move is called off, and nobody yields to a node that takes no work. | `leadershipIsNotPassedToAndFro…` |
 | 6 | A size trim that found nothing to drop excused the batches that had come since it looked. | Seeds 517, 640, 868. | A trim says how many bytes it judged. | `aTrimThatFoundNothingToDrop…` |
 | 7 | A follower that got a topic's batches before its metadata never scheduled their retention. | Reading; then the story. | Unknown topics are looked at again a second later. | `aFollowerThatGotTheMessagesBeforeTheTopic…` |

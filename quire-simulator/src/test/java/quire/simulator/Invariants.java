@@ -3,8 +3,10 @@ package quire.simulator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,7 +25,8 @@ final class Invariants {
     private final SimulatedCluster cluster;
     private final World world;
     private final List<JournalHistory> journals = new ArrayList<>();
-    private final List<Attempt> attempts = new ArrayList<>();
+    private final Map<Integer, Long> diskIds = new HashMap<>();
+private final List<Attempt> attempts = new ArrayList<>();
     private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Invariants(SimulatedCluster cluster) {
@@ -84,9 +87,10 @@ final class Invariants {
             if (!history.isHeldBy(process.store.existing(row.id()))) {
                 throw world.violation("%s lost committed entries of journal %d in a crash", process.node, row.id());
             }
-            if (member.disk() != process.member.disk()) {
-                throw world.violation("%s takes its sound disk for a damaged one", process.node);
             }
+        Long lastDiskId = diskIds.put(process.node.id(), process.member.disk());
+        if (lastDiskId != null && lastDiskId != process.member.disk() && !process.node.hasBadDisk()) {
+            throw world.violation("%s takes its sound disk for a damaged one", process.node);
         }
         afterStep(process);
     }

@@ -65,6 +65,21 @@ class DiskTroubleTest extends OneJournalStory {
     }
 
     @Test
+    void damageToWhatWasTrimmedHoldsNobodyUpThoughAPowerCutHasUndoneTheTrimsCommit() {
+        c.wipeDisk();
+        orders.fill(100);
+        cluster.await(orders.trimVia(a, 90));
+        a.losePower();
+        a.damageDisk(DiskTroubleTest::flipOldBatch);
+        b.wipeDisk();
+
+        // A must copy its partitions to somebody before it can commit the trim again.
+        cluster.healAndSettle();
+
+        assertThat(orders.consumeAll()).hasSize(10);
+    }
+
+    @Test
     void aLeaderWithAFullDiskMakesWayForTheOthers() {
         orders.fill(10);
 
