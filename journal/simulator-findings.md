@@ -18,6 +18,7 @@ Every one of these stories but that of 8 was seen to fail without its fix.
 | 10 | A replica that drew level just as its feed was reset never joined an idle journal. | Seed 10184. | A feed is up to date only while it streams. | `aReplicaThatDrewLevel…` |
 | 11 | With racks, a new node got 2 of its 8 replicas: only a journal's fullest node was tried as the source. | The story. | Each overfull replica is tried in turn. | `aNewNodeIsGivenReplicas…` |
 | 12 | A client's trim that found its partition deleted asked to drop everything. Harmless, as nothing was left. | Seed 2697. | It asks for nothing. | `aTrimThatFindsItsPartitionDeleted…` |
+| 13 | **A journal could stop for good with one bad disk.** A power cut undid the commit of a trim, which exposed a hole in what it had trimmed. That replica was elected, but nobody could copy the hole, so nothing could commit the trim again. | Seed 79887, in the first run of 100,000. | A leader passes over unreadable batches that its own log is about to trim. | `damageToWhatWasTrimmed…` |
 
 The first 200 seeds also showed nodes crashing at every start on a damaged index file. The store's index rebuild, then being
 written, ended that.
@@ -33,4 +34,5 @@ writes in flight one retry for each replica moved. Neither was measured.
   replica's own committed end.
 - **It expected idle disks within 60 s** (seed 3933), but a store sorts its old segments once, at 1 KiB/s in this size; that one
   finished after 60.4 s. Flushes, messages and metadata must still stop within 60 s. Other writes get the sorting's time too.
-
+- **It compared a restarted node's disk id with its in-sync member's** (seed 49862), but a new journal may name an incarnation
+  whose disk was wiped before. It now requires every sound disk to keep its id from one start to the next, member or not.

@@ -2,6 +2,7 @@ package quire.broker;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -167,8 +168,9 @@ final class HostedJournal {
                                 id(), row.lossEpoch(), replica.state().encode()));
             case CopyMessage.WantBatches request -> {
                 long position = replica.committedEnd();
+                Map<Long, Long> comingStarts = leadership == null ? Map.of() : CopySource.comingStarts(replica);
                 node.host().maintenance().execute(() -> {
-                    var answer = CopySource.answer(request, replica, position);
+                    var answer = CopySource.answer(request, replica, position, comingStarts);
                     node.host().engine().execute(() -> node.send(from.node(), answer));
                 });
             }

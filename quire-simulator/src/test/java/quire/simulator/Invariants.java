@@ -26,7 +26,7 @@ final class Invariants {
     private final World world;
     private final List<JournalHistory> journals = new ArrayList<>();
     private final Map<Integer, Long> diskIds = new HashMap<>();
-private final List<Attempt> attempts = new ArrayList<>();
+    private final List<Attempt> attempts = new ArrayList<>();
     private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Invariants(SimulatedCluster cluster) {
@@ -87,7 +87,7 @@ private final List<Attempt> attempts = new ArrayList<>();
             if (!history.isHeldBy(process.store.existing(row.id()))) {
                 throw world.violation("%s lost committed entries of journal %d in a crash", process.node, row.id());
             }
-            }
+        }
         Long lastDiskId = diskIds.put(process.node.id(), process.member.disk());
         if (lastDiskId != null && lastDiskId != process.member.disk() && !process.node.hasBadDisk()) {
             throw world.violation("%s takes its sound disk for a damaged one", process.node);
