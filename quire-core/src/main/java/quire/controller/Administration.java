@@ -1,5 +1,7 @@
 package quire.controller;
 
+import quire.model.TenantCommand;
+
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
@@ -14,13 +16,15 @@ final class Administration {
     private final Draft draft;
     private final Elections elections;
     private final CatalogEditor catalog;
+private final TenantEditor tenants;
     private long nextProducerId;
 
     Administration(ClusterState state, Draft draft, Elections elections, ControllerConfig config) {
         this.draft = draft;
         this.elections = elections;
         this.catalog = new CatalogEditor(state.catalog(), draft, config);
-        this.nextProducerId = state.nextProducerId();
+        this.tenants = new TenantEditor(state.catalog().tenants(), catalog, draft);
+this.nextProducerId = state.nextProducerId();
     }
 
     AdminResult execute(AdminCommand command) {
@@ -34,6 +38,7 @@ final class Administration {
                 case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
                 case AdminCommand.AcceptLoss(int journal) -> elections.acceptLoss(journal, draft);
                 case AdminCommand.Sync _ -> AdminResult.OK;
+case TenantCommand about -> tenants.execute(about);
             };
         } catch (MalformedException e) {
             return AdminResult.refused(Code.INVALID, String.valueOf(e.getMessage()));

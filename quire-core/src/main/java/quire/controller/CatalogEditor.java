@@ -1,5 +1,9 @@
 package quire.controller;
 
+import java.util.Objects;
+import quire.model.Quota;
+import java.util.stream.Stream;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +34,7 @@ final class CatalogEditor {
     private final Draft draft;
     private final ControllerConfig config;
     private final Map<String, Topic> created = new HashMap<>();
+private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
     private final Map<Long, Optional<Topic>> edited = new HashMap<>();
     private final PriorityQueue<Home> homes =
             new PriorityQueue<>(Comparator.comparingInt(Home::partitions).thenComparingInt(Home::journal));
@@ -54,7 +59,7 @@ final class CatalogEditor {
                     ? AdminResult.ok(named.number())
                     : AdminResult.refused(Code.ALREADY_EXISTS, "topic '" + command.name() + "' already exists");
         }
-        AdminResult room = checkRoom(0, command.partitions());
+        AdminResult room = checkRoom(command.name(), 0, command.partitions());
         if (!room.isOk()) {
             return room;
         }
@@ -63,6 +68,7 @@ final class CatalogEditor {
                 new Topic(command.name(), nextTopicNumber, command.salt(), reborn, new int[0], command.settings());
         nextTopicNumber++;
         created.put(topic.name(), topic);
+createdByTenant.computeIfAbsent(topic.tenant(), _ -> new ArrayList<>()).add(topic);
         return put(grown(topic, command.partitions()));
     }
 
@@ -82,7 +88,7 @@ final class CatalogEditor {
         if (command.partitions() == topic.partitionCount()) {
             return AdminResult.ok(topic.number());
         }
-        AdminResult room = checkRoom(topic.partitionCount(), command.partitions());
+        AdminResult room = checkRoom(topic.name(), topic.partitionCount(), command.partitions());
         return room.isOk() ? put(grown(topic, command.partitions())) : room;
     }
 
@@ -97,7 +103,12 @@ final class CatalogEditor {
         return put(topic.withSettings(settings));
     }
 
-    private AdminResult checkRoom(int had, int wanted) {
+    /** As they stand with this commit's changes so far. */
+List<Topic> topicsOf(String tenant) {
+return Stream.concat(catalog.topicsOf(tenant).stream(), createdByTenant.getOrDefault(tenant, List.of()).stream()).map(topic -> current(topic.number())).filter(Objects::nonNull).toList();
+}
+
+private AdminResult checkRoom(String topic, int had, int wanted) {
         if (wanted <= had || wanted > MAX_TOPIC_PARTITIONS) {
             return AdminResult.refused(
                     Code.INVALID,
@@ -107,7 +118,12 @@ final class CatalogEditor {
             return AdminResult.refused(
                     Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");
         }
-        if (homes.isEmpty() && workers().size() < JournalRow.COPIES) {
+        String tenant = Topic.tenantOf(topic);
+long quota = topic.equals(Topic.GROUPS) ? Quota.UNLIMITED : catalog.tenants().limit(tenant, Quota.PARTITIONS);
+if (quota != Quota.UNLIMITED && topicsOf(tenant).stream().mapToLong(Topic::partitionCount).sum() + wanted - had > quota) {
+return AdminResult.refused(Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
+}
+if (homes.isEmpty() && workers().size() < JournalRow.COPIES) {
             return AdminResult.refused(
                     Code.TOO_FEW_NODES,
                     "a topic needs three running nodes, but there are "

@@ -16,7 +16,8 @@ public record AdminResult(Code code, long value, String message) {
         INVALID,
         TOO_FEW_NODES,
         /** No controller answered in time. The command may still take effect. */
-        TIMED_OUT
+        TIMED_OUT,
+OVER_QUOTA
     }
 
     public static AdminResult ok(long value) {

@@ -1,5 +1,9 @@
 package quire.model;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.NavigableSet;
+import java.util.Objects;
+
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,14 +20,27 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog {
     private static final int DELETED_NAMES_KEPT = 10_000;
 
-    private final Map<String, Topic> byName = new ConcurrentHashMap<>();
+    private record Owned(String tenant, long number) {}
+
+private final Tenants tenants = new Tenants();
+private final NavigableSet<Owned> byTenant = new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
+private final Map<String, Topic> byName = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
     private volatile long nextTopicNumber = 1;
     private volatile int partitionCount;
 
-    public @Nullable Topic topic(String name) {
+    public Tenants tenants() {
+return tenants;
+}
+
+/** Costs nothing for other tenants' topics. */
+public List<Topic> topicsOf(String tenant) {
+return byTenant.subSet(new Owned(tenant, 0), new Owned(tenant, Long.MAX_VALUE)).stream().map(owned -> byNumber.get(owned.number())).filter(Objects::nonNull).toList();
+}
+
+public @Nullable Topic topic(String name) {
         return byName.get(name);
     }
 
@@ -68,6 +85,7 @@ public final class Catalog {
     Topic put(Topic topic) {
         Topic before = byNumber.put(topic.number(), topic);
         byName.put(topic.name(), topic);
+byTenant.add(new Owned(topic.tenant(), topic.number()));
         nextTopicNumber = Math.max(nextTopicNumber, topic.number() + 1);
         countPartitions(topic, before == null ? 0 : before.partitionCount(), 1);
         return before;
@@ -78,6 +96,7 @@ public final class Catalog {
         Topic topic = byNumber.remove(number);
         if (topic != null) {
             byName.remove(topic.name(), topic);
+byTenant.remove(new Owned(topic.tenant(), number));
             countPartitions(topic, 0, -1);
             deletedNameHashes.addLast(topic.name().hashCode());
             if (deletedNameHashes.size() > DELETED_NAMES_KEPT) {
@@ -98,6 +117,7 @@ public final class Catalog {
         out.int64(nextTopicNumber)
                 .list(byNumber.values(), Topic::write)
                 .list(deletedNameHashes, (hash, o) -> o.int32(hash));
+tenants.write(out);
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
@@ -123,5 +143,6 @@ public final class Catalog {
         nextTopicNumber = next;
         deletedNameHashes.clear();
         deletedNameHashes.addAll(in.list(ByteReader::int32));
+tenants.advanceTo(in.hasMore() ? in.list(Tenant::read) : List.of());
     }
 }

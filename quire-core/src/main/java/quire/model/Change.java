@@ -16,6 +16,10 @@ public sealed interface Change {
 
     record ReserveProducerIds(long nextProducerId) implements Change {}
 
+record PutTenant(Tenant tenant) implements Change {}
+
+record RemoveTenant(String name) implements Change {}
+
     static void write(Change change, ByteWriter out) {
         switch (change) {
             case Founded(long clusterId) -> out.int8(0).int64(clusterId);
@@ -25,6 +29,8 @@ public sealed interface Change {
             case PutTopic(Topic topic) -> topic.write(out.int8(4));
             case RemoveTopic(long number) -> out.int8(5).int64(number);
             case ReserveProducerIds(long next) -> out.int8(6).int64(next);
+case PutTenant(Tenant tenant) -> tenant.write(out.int8(7));
+case RemoveTenant(String name) -> out.int8(8).string(name);
         }
     }
 
@@ -38,6 +44,8 @@ public sealed interface Change {
             case 4 -> new PutTopic(Topic.read(in));
             case 5 -> new RemoveTopic(in.int64());
             case 6 -> new ReserveProducerIds(in.int64());
+case 7 -> new PutTenant(Tenant.read(in));
+case 8 -> new RemoveTenant(in.string());
             default -> throw new MalformedException("unknown kind of metadata change " + tag);
         };
     }

@@ -96,7 +96,7 @@ final class Routes {
                             Response.text(
                                     ApiException.UNAVAILABLE,
                                     "no controller answered, though it may yet take effect; see `quire status`");
-                        case ALREADY_EXISTS, INVALID, TOO_FEW_NODES ->
+                        case ALREADY_EXISTS, INVALID, TOO_FEW_NODES, OVER_QUOTA ->
                             Response.text(ApiException.CONFLICT, result.message());
                     };
                 });

@@ -1,0 +1,114 @@
+package quire.controller;
+
+import quire.model.AdminResult;
+import quire.model.Change;
+import java.util.HashMap;
+import java.util.List;
+import quire.model.Login;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.model.Tenants;
+import quire.model.Topic;
+import java.util.function.UnaryOperator;
+
+import quire.model.AdminResult.Code;
+
+/** Decides the changes to tenants for one commit. */
+final class TenantEditor {
+    private static final int MAX_LOGINS = 16;
+
+    private final Tenants committed;
+    private final CatalogEditor topics;
+    private final Draft draft;
+    private final Map<String, Optional<Tenant>> edited = new HashMap<>();
+
+    TenantEditor(Tenants committed, CatalogEditor topics, Draft draft) {
+        this.committed = committed;
+        this.topics = topics;
+        this.draft = draft;
+    }
+
+    AdminResult execute(TenantCommand command) {
+        return switch (command) {
+            case TenantCommand.Create(Tenant tenant) -> create(tenant);
+            case TenantCommand.Delete(String name, boolean withTopics) -> delete(name, withTopics);
+            case TenantCommand.PutLogin(Login login) -> edit(login.tenant(), tenant -> tenant.with(login));
+            case TenantCommand.Revoke(String login) -> edit(Login.tenantOf(login), tenant -> tenant.without(login));
+            case TenantCommand.SetQuotas(String name, var limits) -> setQuotas(name, limits);
+        };
+    }
+
+    private AdminResult create(Tenant tenant) {
+        Tenant existing = current(tenant.name());
+        if (existing == null) {
+            return put(tenant);
+        }
+        // Verifiers are salted, so only a retry brings the same ones.
+        return existing.equals(tenant)
+                ? AdminResult.OK
+                : AdminResult.refused(Code.ALREADY_EXISTS, "tenant " + tenant.name() + " already exists");
+    }
+
+    private AdminResult delete(String name, boolean withTopics) {
+        if (!Tenant.isLegalName(name)) {
+            return notFound(name);
+        }
+        List<Topic> owned = topics.topicsOf(name);
+        if (!owned.isEmpty() && !withTopics) {
+            return AdminResult.refused(Code.INVALID, "tenant " + name + " still has " + owned.size() + " topics");
+        }
+        owned.forEach(topic -> topics.delete(topic.number()));
+        if (current(name) != null) {
+            edited.put(name, Optional.empty());
+            draft.add(new Change.RemoveTenant(name));
+        }
+        return AdminResult.OK;
+    }
+
+    /** A tenant that so far exists only in its topics' names gets a row. */
+    private AdminResult setQuotas(String name, Map<Quota, Long> limits) {
+        Tenant tenant = current(name);
+        if (tenant == null && !name.equals(Tenant.DEFAULTS) && topics.topicsOf(name).isEmpty()) {
+            return notFound(name);
+        }
+        Map<Quota, Long> quotas = new HashMap<>(tenant == null ? Map.of() : tenant.quotas());
+        quotas.putAll(limits);
+        quotas.values().removeIf(limit -> limit < 0);
+        return put(new Tenant(name, tenant == null ? List.of() : tenant.logins(), quotas));
+    }
+
+    private AdminResult edit(String name, UnaryOperator<Tenant> change) {
+        Tenant tenant = current(name);
+        return tenant == null ? notFound(name) : put(change.apply(tenant));
+    }
+
+    private AdminResult put(Tenant tenant) {
+        String name = tenant.name();
+        if (!Tenant.isLegalName(name) && !name.equals(Tenant.DEFAULTS)) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "a tenant's name is up to 64 letters, digits, _ and -, starts with a letter or digit, and isn't "
+                            + Tenant.OPERATOR);
+        }
+        if (tenant.logins().size() > MAX_LOGINS
+                || !tenant.logins().stream().allMatch(login -> Login.isLegalName(login.name()) && login.tenant().equals(name))) {
+            return AdminResult.refused(
+                    Code.INVALID, "%s can have %d logins, named %s or %s.LABEL".formatted(name, MAX_LOGINS, name, name));
+        }
+        edited.put(name, Optional.of(tenant));
+        draft.add(new Change.PutTenant(tenant));
+        return AdminResult.OK;
+    }
+
+    private @Nullable Tenant current(String name) {
+        return edited.getOrDefault(name, Optional.ofNullable(committed.named(name))).orElse(null);
+    }
+
+    private static AdminResult notFound(String name) {
+        return AdminResult.refused(Code.NOT_FOUND, "there is no tenant " + name);
+    }
+}

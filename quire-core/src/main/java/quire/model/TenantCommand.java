@@ -1,0 +1,42 @@
+package quire.model;
+
+import java.util.Map;
+
+/** The {@link AdminCommand}s about tenants. */
+public sealed interface TenantCommand extends AdminCommand {
+    int FIRST_TAG = 32;
+
+    record Create(Tenant tenant) implements TenantCommand {}
+
+    /** @param withTopics without it, a tenant that has topics is kept, so that no later namesake inherits them */
+    record Delete(String tenant, boolean withTopics) implements TenantCommand {}
+
+    /** Adds a login, or replaces the one of that name. */
+    record PutLogin(Login login) implements TenantCommand {}
+
+    record Revoke(String login) implements TenantCommand {}
+
+    /** @param limits a negative one returns that quota to its default */
+    record SetQuotas(String tenant, Map<Quota, Long> limits) implements TenantCommand {}
+
+    static void write(TenantCommand command, ByteWriter out) {
+        switch (command) {
+            case Create c -> c.tenant().write(out.int8(FIRST_TAG));
+            case Delete c -> out.int8(FIRST_TAG + 1).string(c.tenant()).bool(c.withTopics());
+            case PutLogin c -> c.login().write(out.int8(FIRST_TAG + 2));
+            case Revoke c -> out.int8(FIRST_TAG + 3).string(c.login());
+            case SetQuotas c -> Quota.write(c.limits(), out.int8(FIRST_TAG + 4).string(c.tenant()));
+        }
+    }
+
+    static TenantCommand read(int tag, ByteReader in) {
+        return switch (tag - FIRST_TAG) {
+            case 0 -> new Create(Tenant.read(in));
+            case 1 -> new Delete(in.string(), in.bool());
+            case 2 -> new PutLogin(Login.read(in));
+            case 3 -> new Revoke(in.string());
+            case 4 -> new SetQuotas(in.string(), Quota.read(in));
+            default -> throw new MalformedException("unknown kind of admin command " + tag);
+        };
+    }
+}
