@@ -1,0 +1,32 @@
+package quire.security;
+
+/**
+ * A token bucket that may go into debt, and that catches up with the time when it is used, so it needs no timer. A
+ * second's worth can be spent at once. The rate comes with each call, since it may change. Not thread-safe.
+ */
+public final class Bucket {
+    private double spent;
+    private long asOfNanos;
+
+    public Bucket(long nowNanos) {
+        asOfNanos = nowNanos;
+    }
+
+    public void spend(long amount, long perSecond, long nowNanos) {
+        drain(perSecond, nowNanos);
+        spent += amount;
+    }
+
+    /** How long until the debt is paid; 0 if there is none. */
+    public int waitMillis(long perSecond, long nowNanos) {
+        drain(perSecond, nowNanos);
+        return spent <= perSecond ? 0 : (int) Math.ceil((spent - perSecond) * 1000 / Math.max(perSecond, 1));
+    }
+
+    private void drain(long perSecond, long nowNanos) {
+        if (nowNanos - asOfNanos > 0) {
+            spent = Math.max(0, spent - (nowNanos - asOfNanos) / 1e9 * perSecond);
+            asOfNanos = nowNanos;
+        }
+    }
+}

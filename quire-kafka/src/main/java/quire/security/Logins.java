@@ -1,0 +1,69 @@
+package quire.security;
+
+import java.util.HexFormat;
+import java.net.InetAddress;
+import quire.model.Login;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import quire.model.Tenant;
+import quire.model.Tenants;
+
+/** Checks who is calling. A login that doesn't exist takes the same steps, and as long, as a wrong password. */
+public final class Logins {
+    private static final int IPV6_NETWORK_BYTES = 8;
+
+    public enum Verdict {
+        ACCEPTED,
+        WRONG,
+        /** The password wasn't looked at. */
+        TOO_MANY_FAILURES
+    }
+
+    /** @param login null if there is none of that name, and then the verifier is a decoy */
+    public record Claim(String name, @Nullable Login login, Verifier verifier) {}
+
+    private final Tls tls;
+    private final Tenants tenants;
+    private final FailedLogins failures = new FailedLogins();
+
+    public Logins(Tls tls, Tenants tenants) {
+        this.tls = tls;
+        this.tenants = tenants;
+    }
+
+    /** What limits per address apply to. Whoever has one IPv6 address has all of its network's. */
+    public static String originOf(InetAddress address) {
+        byte[] bytes = address.getAddress();
+        return HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, IPV6_NETWORK_BYTES));
+    }
+
+    public Claim claim(String givenName) {
+        String name = Login.isLegalName(givenName) ? givenName : "";
+        Login login = find(name);
+        Verifier decoy = Verifier.decoy(tls.secrets().decoySecret, name);
+        return new Claim(name, login, login == null ? decoy : Verifier.decode(login.verifier()));
+    }
+
+    /** @param evidence may be slow, so this is not for an event loop */
+    public Verdict judge(Claim claim, InetAddress from, Predicate<Verifier> evidence) {
+        if (!failures.allows(from, claim.name(), System.nanoTime())) {
+            return Verdict.TOO_MANY_FAILURES;
+        }
+        if (evidence.test(claim.verifier()) && claim.login() != null && isCurrent(claim.login())) {
+            return Verdict.ACCEPTED;
+        }
+        failures.record(from, claim.name(), System.nanoTime());
+        // What isn't a login's name may be a password in the wrong box.
+        Audit.refusal(claim.login() == null ? "an unknown login" : claim.name(), from.getHostAddress(), "log in", "wrong password");
+        return Verdict.WRONG;
+    }
+
+    /** False once it has been revoked, or given a new password. */
+    public boolean isCurrent(Login login) {
+        return login.equals(find(login.name()));
+    }
+
+    private @Nullable Login find(String name) {
+        return Login.tenantOf(name).equals(Tenant.OPERATOR) ? tls.secrets().operators.get(name) : tenants.login(name);
+    }
+}

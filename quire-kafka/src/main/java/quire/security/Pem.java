@@ -1,0 +1,101 @@
+package quire.security;
+
+import java.util.Base64;
+import java.io.ByteArrayInputStream;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.security.GeneralSecurityException;
+import java.io.IOException;
+import java.security.KeyFactory;
+import javax.net.ssl.KeyManagerFactory;
+import java.security.KeyStore;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.regex.Pattern;
+import java.security.PrivateKey;
+import javax.net.ssl.SSLContext;
+import java.security.Signature;
+import javax.net.ssl.TrustManagerFactory;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Turns PEM text into TLS contexts, and back. */
+public final class Pem {
+    private static final Pattern KEY = Pattern.compile("-----BEGIN PRIVATE KEY-----([^-]+)-----END PRIVATE KEY-----");
+    private static final Map<String, String> SIGNATURES =
+            Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA", "EdDSA", "EdDSA");
+    private static final char[] NO_PASSWORD = {};
+
+    /** Resumption would keep a session for each of a great many clients that seldom come back. */
+    private static final int CACHED_SESSIONS = 256;
+
+    private Pem() {}
+
+    /** For a client that has no certificate. */
+    public static SSLContext trusting(String authorities) throws GeneralSecurityException, IOException {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, trust(authorities).getTrustManagers(), null);
+        return context;
+    }
+
+    static SSLContext context(String chain, String key, String authorities) throws GeneralSecurityException, IOException {
+        List<Certificate> certificates = certificates(chain);
+        KeyStore store = emptyStore();
+        store.setKeyEntry("own", keyFor(certificates.getFirst(), key), NO_PASSWORD, certificates.toArray(Certificate[]::new));
+        var keys = KeyManagerFactory.getInstance("SunX509");
+        keys.init(store, NO_PASSWORD);
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(keys.getKeyManagers(), trust(authorities).getTrustManagers(), null);
+        context.getServerSessionContext().setSessionCacheSize(CACHED_SESSIONS);
+        return context;
+    }
+
+    static String encode(String label, byte[] der) {
+        String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+        return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label);
+    }
+
+    private static TrustManagerFactory trust(String authorities) throws GeneralSecurityException, IOException {
+        KeyStore store = emptyStore();
+        for (Certificate authority : certificates(authorities)) {
+            store.setCertificateEntry("authority-" + store.size(), authority);
+        }
+        var trust = TrustManagerFactory.getInstance("PKIX");
+        trust.init(store);
+        return trust;
+    }
+
+    private static List<Certificate> certificates(String text) throws GeneralSecurityException {
+        var found = CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(text.getBytes(UTF_8)));
+        if (found.isEmpty()) {
+            throw new GeneralSecurityException("a file that should hold certificates has none");
+        }
+        return List.copyOf(found);
+    }
+
+    /** Checks that the two belong together, since a renewal replaces one file before the other. */
+    private static PrivateKey keyFor(Certificate certificate, String text) throws GeneralSecurityException {
+        Matcher found = KEY.matcher(text);
+        String algorithm = certificate.getPublicKey().getAlgorithm();
+        if (!found.find() || !SIGNATURES.containsKey(algorithm)) {
+            throw new GeneralSecurityException("a key must be RSA, EC or EdDSA, in unencrypted PKCS #8 (BEGIN PRIVATE KEY)");
+        }
+        PrivateKey key = KeyFactory.getInstance(algorithm)
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(found.group(1))));
+        Signature trial = Signature.getInstance(SIGNATURES.get(algorithm));
+        trial.initSign(key);
+        byte[] signed = trial.sign();
+        trial.initVerify(certificate.getPublicKey());
+        if (!trial.verify(signed)) {
+            throw new GeneralSecurityException("a key doesn't match its certificate");
+        }
+        return key;
+    }
+
+    private static KeyStore emptyStore() throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance("JKS");
+        store.load(null, null);
+        return store;
+    }
+}

@@ -1,0 +1,195 @@
+package quire.security;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLSocketFactory;
+import java.util.concurrent.ScheduledExecutorService;
+import java.net.Socket;
+import io.netty.handler.ssl.SslHandler;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Secures a node's connections with whatever its security folder holds now. New files take effect within seconds, for
+ * new connections; files that can't be used are reported and ignored.
+ *
+ * <p>Handshakes' arithmetic is kept off the event loops, and the client port's apart from the rest, so that a storm of
+ * connections delays only other new clients.
+ */
+public final class Tls implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
+    private static final int RELOAD_SECONDS = 2;
+    private static final int CLOSE_NOTIFY_MILLIS = 100;
+    private static final String[] MODERN = {"TLSv1.3", "TLSv1.2"};
+    private static final String[] BETWEEN_NODES = {"TLSv1.3"};
+
+    private final Path folder;
+    private final ScheduledExecutorService nodeWork = threads("tls-nodes", 1);
+    private final ScheduledExecutorService operatorWork = threads("tls-operators", 1);
+    private final ScheduledExecutorService clientWork =
+            threads("tls-clients", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+    private volatile Secrets secrets;
+    private String lastComplaint = "";
+
+    private Tls(Path folder, Secrets secrets) {
+        this.folder = folder;
+        this.secrets = secrets;
+    }
+
+    /** @throws IOException with a one-line message */
+    public static Tls watch(Path folder) throws IOException {
+        try {
+            Tls tls = new Tls(folder, new Secrets(Secrets.readFiles(folder)));
+            tls.operatorWork.scheduleWithFixedDelay(tls::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+            return tls;
+        } catch (IOException e) {
+            throw new IOException("can't use the security folder " + folder + ": " + e.getMessage(), e);
+        }
+    }
+
+    synchronized void reload() {
+        try {
+            Map<String, String> files = Secrets.readFiles(folder);
+            if (!files.equals(secrets.files)) {
+                secrets = new Secrets(files);
+                Audit.record("the node", "itself", "reload " + folder, "done");
+            }
+            lastComplaint = "";
+        } catch (IOException | RuntimeException e) {
+            if (!lastComplaint.equals(e.toString())) {
+                lastComplaint = e.toString();
+                LOG.warn("Keeping the old certificates and operators, since {} can't be used: {}", folder, e.getMessage());
+            }
+        }
+    }
+
+    public SslHandler acceptClient() {
+        return new Handler(engine(secrets.forClients), clientWork, false);
+    }
+
+    /** Asks for a node's certificate, but lets callers without one go on to give a password. */
+    public SslHandler acceptOperator() {
+        SSLEngine engine = engine(secrets.forNodes);
+        engine.setWantClientAuth(true);
+        return new Handler(engine, operatorWork, false);
+    }
+
+    public SslHandler acceptNode() {
+        SSLEngine engine = engine(secrets.forNodes);
+        engine.setSSLParameters(betweenNodes(false));
+        return new Handler(engine, nodeWork, true);
+    }
+
+    public SslHandler dialNode(String host, int port) {
+        SSLEngine engine = secrets.forNodes.createSSLEngine(host, port);
+        engine.setUseClientMode(true);
+        engine.setSSLParameters(betweenNodes(true));
+        return new Handler(engine, nodeWork, true);
+    }
+
+    /**
+     * Layers TLS over a connected socket. The handshake comes with its first use.
+     *
+     * @param dialledHost null if the socket was accepted
+     */
+    public Socket betweenNodes(Socket socket, @Nullable String dialledHost) throws IOException {
+        var secured = (SSLSocket) nodeSockets().createSocket(socket, dialledHost, socket.getPort(), true);
+        secured.setUseClientMode(dialledHost != null);
+        secured.setSSLParameters(betweenNodes(dialledHost != null));
+        return secured;
+    }
+
+    /** For calling another node's HTTP port as a node. */
+    public SSLSocketFactory nodeSockets() {
+        return secrets.forNodes.getSocketFactory();
+    }
+
+    /** As PEM. */
+    public String trustedByClients() {
+        return secrets.trustedByClients();
+    }
+
+    /** Where Kafka clients' passwords are checked. */
+    public Executor clientWork() {
+        return clientWork;
+    }
+
+    /** Where passwords given to the HTTP port are checked. */
+    public Executor operatorWork() {
+        return operatorWork;
+    }
+
+    Secrets secrets() {
+        return secrets;
+    }
+
+    @Override
+    public void close() {
+        List.of(nodeWork, operatorWork, clientWork).forEach(ScheduledExecutorService::shutdownNow);
+    }
+
+    private static SSLEngine engine(SSLContext context) {
+        SSLEngine engine = context.createSSLEngine();
+        engine.setUseClientMode(false);
+        engine.setEnabledProtocols(MODERN);
+        engine.setEnabledCipherSuites(Stream.of(engine.getEnabledCipherSuites()).filter(suite -> !suite.contains("CBC") && !suite.contains("_DHE_")).toArray(String[]::new));
+        return engine;
+    }
+
+    private static SSLParameters betweenNodes(boolean dialling) {
+        var parameters = new SSLParameters(null, BETWEEN_NODES);
+        parameters.setNeedClientAuth(true);
+        parameters.setEndpointIdentificationAlgorithm(dialling ? "HTTPS" : null);
+        return parameters;
+    }
+
+    private static ScheduledExecutorService threads(String name, int count) {
+        return Executors.newScheduledThreadPool(count, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+    }
+
+    private static final class Handler extends SslHandler {
+        private final boolean betweenNodes;
+
+        Handler(SSLEngine engine, Executor work, boolean betweenNodes) {
+            super(engine, work);
+            this.betweenNodes = betweenNodes;
+            setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_MILLIS);
+        }
+
+        /** Links count on a close to take effect at once, and their frames already show truncation. */
+        @Override
+        public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+            if (betweenNodes) {
+                context.close(promise);
+            } else {
+                super.close(context, promise);
+            }
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
+            boolean handshake = cause.getCause() instanceof javax.net.ssl.SSLHandshakeException;
+            String reason = handshake ? cause.getCause().getMessage() : cause.getClass().getSimpleName();
+            if (betweenNodes && handshake) {
+                Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", "" + reason);
+            } else {
+                LOG.debug("TLS with {} failed: {}", context.channel().remoteAddress(), reason);
+            }
+            context.close();
+        }
+    }
+}
