@@ -10,6 +10,7 @@ import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.GROUP_IN
 
 import com.yammer.metrics.core.MetricsRegistry;
 import java.util.Map;
+import org.apache.kafka.common.internals.Plugin;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +64,7 @@ final class Library {
                 .withGroupCoordinatorMetrics(new GroupCoordinatorMetrics(new MetricsRegistry(), metrics))
                 .withGroupConfigManager(new GroupConfigManager(config, ShareGroupConfig.fromProps(Map.of())))
                 .withPersister(new NoOpStatePersister())
-                .withAuthorizerPlugin(Optional.empty())
+                .withAuthorizerPlugin(Optional.of(Plugin.wrapInstance(new TopicVisibility(), null, "authorizer")))
                 .withPartitionMetadataClient(new NoShareGroups())
                 .build();
         library.startup(() -> shardCount);

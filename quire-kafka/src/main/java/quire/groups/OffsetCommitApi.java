@@ -1,5 +1,7 @@
 package quire.groups;
 
+import quire.kafka.Caller;
+
 import static quire.groups.Library.caller;
 
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ final class OffsetCommitApi {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             RequestContext context, OffsetCommitRequestData request) {
-        List<Unknown> unknown = takeOutUnknown(request);
+        List<Unknown> unknown = takeOutUnknown(request, context.caller());
         CompletableFuture<OffsetCommitResponseData> committed = coordinator
                 .ask(
                         request.groupId(),
@@ -48,15 +50,15 @@ final class OffsetCommitApi {
                 .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(request, Errors.forException(failure)));
         return unknown.isEmpty()
                 ? committed
-                : committed.thenCombine(broker.sync(), (response, synced) -> refuse(unknown, synced, response));
+                : committed.thenCombine(broker.sync(), (response, synced) -> refuse(unknown, synced, response, context.caller()));
     }
 
     /** Leaves in the request only partitions that the catalog has, with both the name and the id of their topics. */
-    private List<Unknown> takeOutUnknown(OffsetCommitRequestData request) {
+    private List<Unknown> takeOutUnknown(OffsetCommitRequestData request, Caller caller) {
         List<Unknown> unknown = new ArrayList<>();
         for (OffsetCommitRequestTopic asked : request.topics()) {
             TopicRef ref = new TopicRef(asked.name(), asked.topicId());
-            Topic topic = ref.in(broker.cluster().catalog());
+            Topic topic = ref.in(broker.cluster().catalog(), caller);
             asked.partitions()
                     .removeIf(partition -> ref.check(partition.partitionIndex(), topic) != Errors.NONE
                             && unknown.add(new Unknown(ref, partition.partitionIndex())));
@@ -78,7 +80,7 @@ final class OffsetCommitApi {
      * A partition that turns out to exist is refused too, with an error that clients retry. Writing it now could undo a
      * later commit that didn't have to wait.
      */
-    private OffsetCommitResponseData refuse(List<Unknown> unknown, boolean synced, OffsetCommitResponseData response) {
+    private OffsetCommitResponseData refuse(List<Unknown> unknown, boolean synced, OffsetCommitResponseData response, Caller caller) {
         Map<TopicRef, OffsetCommitResponseTopic> answers = new HashMap<>();
         boolean byId = unknown.getFirst().topic().isById();
         for (OffsetCommitResponseTopic answer : response.topics()) {
@@ -86,7 +88,7 @@ final class OffsetCommitApi {
         }
         for (Unknown each : unknown) {
             Errors error = each.topic()
-                    .check(each.partition(), each.topic().in(broker.cluster().catalog()));
+                    .check(each.partition(), each.topic().in(broker.cluster().catalog(), caller));
             if (!synced || error == Errors.NONE) {
                 error = Errors.COORDINATOR_LOAD_IN_PROGRESS;
             }

@@ -67,7 +67,7 @@ final class OffsetFetchApi {
         if (group.topics() == null) {
             return coordinator.askOnceLoaded(group.groupId(), library -> fetchAll(library, context, group, stable));
         }
-        boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked) != null);
+        boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
         return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
                         ? coordinator.askOnceLoaded(
@@ -100,7 +100,7 @@ final class OffsetFetchApi {
         List<OffsetFetchRequestTopics> known = new ArrayList<>();
         List<OffsetFetchResponseTopics> unknown = new ArrayList<>();
         for (OffsetFetchRequestTopics asked : group.topics()) {
-            Topic topic = lookUp(asked);
+            Topic topic = lookUp(asked, context);
             if (topic == null) {
                 unknown.add(absent(asked));
             } else {
@@ -121,8 +121,8 @@ final class OffsetFetchApi {
         });
     }
 
-    private @Nullable Topic lookUp(OffsetFetchRequestTopics asked) {
-        return new TopicRef(asked.name(), asked.topicId()).in(broker.cluster().catalog());
+    private @Nullable Topic lookUp(OffsetFetchRequestTopics asked, RequestContext context) {
+        return new TopicRef(asked.name(), asked.topicId()).in(broker.cluster().catalog(), context.caller());
     }
 
     private static OffsetFetchRequestTopics asking(String topic, List<Integer> partitions) {

@@ -1,5 +1,7 @@
 package quire.groups;
 
+import quire.kafka.Caller;
+
 import java.util.UUID;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
@@ -18,10 +20,10 @@ record TopicRef(String name, Uuid id) {
     }
 
     @Nullable
-    Topic in(Catalog catalog) {
-        return isById()
+    Topic in(Catalog catalog, Caller caller) {
+return caller.see(isById()
                 ? catalog.topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()))
-                : catalog.topic(name);
+                : catalog.topic(name));
     }
 
     /** Why a partition of this topic is not in the catalog, or NONE if it is. */

@@ -31,7 +31,11 @@ public record ApiHandler(
                 (context, request) -> action.apply(context, requestType.cast(request)));
     }
 
-    public ApiHandler versions(int min, int max) {
+    public ApiHandler withAction(Action<ApiMessage> replacement) {
+return new ApiHandler(key, minVersion, maxVersion, maxFrameBytes, replacement);
+}
+
+public ApiHandler versions(int min, int max) {
         return new ApiHandler(key, (short) min, (short) max, maxFrameBytes, action);
     }
 }

@@ -1,5 +1,14 @@
 package quire.kafka;
 
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.Allowance;
+import quire.kafka.quota.GroupQuota;
+import quire.kafka.auth.Lobby;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.auth.Policy;
+import quire.security.Tls;
+import quire.kafka.net.Visitor;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,36 +33,37 @@ import quire.kafka.query.OffsetApis;
 public final class KafkaServer implements AutoCloseable {
     private final ClientPort port;
     private final FetchApi fetch;
+private final Accounts accounts;
 
-    private KafkaServer(ClientPort port, FetchApi fetch) {
+    private KafkaServer(ClientPort port, FetchApi fetch, Accounts accounts) {
+this.accounts = accounts;
         this.port = port;
         this.fetch = fetch;
     }
 
     /**
      * @param quorum called on an event loop, so it must not block
+     * @param tls null to serve everybody, in the clear and without a login
      * @throws IOException with a one-line message, if the port can't be bound
      */
     public static KafkaServer start(
-            KafkaConfig config, Broker broker, Supplier<QuorumView> quorum, List<ApiHandler> extraHandlers)
+            KafkaConfig config, Broker broker, Supplier<QuorumView> quorum, List<ApiHandler> extraHandlers, @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, () -> broker.standing().admitsClients(), config.restNanos());
         Directory directory = new Directory(broker);
+Accounts accounts = new Accounts(broker);
         TopicAdmin topics = new TopicAdmin(directory, config);
         FetchApi fetch = new FetchApi(directory, port.loops(), config.memoryBytes());
 
-        List<ApiHandler> handlers = new ArrayList<>(extraHandlers);
+        List<ApiHandler> handlers = new ArrayList<>(GroupQuota.limit(extraHandlers, accounts));
         handlers.add(ProducerIdApi.handler(broker));
         handlers.addAll(new ClusterApis(directory, quorum).handlers());
         handlers.addAll(new OffsetApis(directory).handlers());
         handlers.addAll(topics.handlers());
         handlers.addAll(new ConfigAdmin(directory, config).handlers());
         handlers.addAll(new LogAdmin(directory).handlers());
-        List<Route> routes = new ArrayList<>(
-                List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)));
-        handlers.forEach(handler -> routes.add(Route.to(handler)));
-
-        port.open(new Routes(routes));
+        List<Route> routes = Policy.guard(List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)), handlers);
+port.open(tls == null ? trusting(new Routes(routes), accounts) : new Lobby(tls, directory.catalog().tenants(), accounts, routes));
         broker.listen(fetch);
         broker.listen(new Broker.Listener() {
             @Override
@@ -63,8 +73,16 @@ public final class KafkaServer implements AutoCloseable {
                 }
             }
         });
-        return new KafkaServer(port, fetch);
-    }
+        return new KafkaServer(port, fetch, accounts);
+}
+
+private static Visitor.Reception trusting(Routes routes, Accounts accounts) {
+return _ -> new Visitor.Trusted(routes, new Allowance(accounts));
+}
+
+public Accounts accounts() {
+return accounts;
+}
 
     public KafkaStats stats() {
         return port.stats(fetch.parkedFetches());

@@ -18,7 +18,11 @@ public record RequestContext(
         KafkaPrincipal principal,
         Executor executor,
         Executor background) {
-    public short version() {
+    public Caller caller() {
+return Caller.of(principal);
+}
+
+public short version() {
         return header.apiVersion();
     }
 }

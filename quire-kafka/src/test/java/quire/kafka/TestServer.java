@@ -35,7 +35,7 @@ final class TestServer implements AutoCloseable {
                     settings.apply(KafkaConfig.defaults("127.0.0.1", port).withThreads(1)),
                     broker,
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
-                    List.of(handlers));
+                    List.of(handlers), null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -59,7 +59,7 @@ public final class Node implements NodeView {
             kafkaConfig = kafkaConfig.withThreads(settings.get(Settings.CLIENT_THREADS));
         }
         // Registering comes last, since other nodes then send clients here.
-        this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers());
+        this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers(), null);
         this.http = HttpServer.start(config.bindHost(), config.address().httpPort(), this);
         host.start(voter);
     }

@@ -43,7 +43,7 @@ final class Commands {
                 .thenComposeAsync(
                         synced -> {
                             Commands commands = new Commands(validateOnly);
-                            plan.addTo(commands, new SyncedTopics(directory, synced));
+                            plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), synced));
                             return commands.run(directory.broker(), timeoutMillis, context.executor());
                         },
                         context.executor());

@@ -1,5 +1,7 @@
 package quire.kafka.cluster;
 
+import quire.kafka.Caller;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -27,11 +29,13 @@ public final class Directory {
     private static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
     private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
     private static final Location CLIENT_IS_AHEAD = new Location.Elsewhere(Errors.UNKNOWN_LEADER_EPOCH);
-    private static final Location UNKNOWN_NAME = new Location.Unknown(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    private static final Location FORBIDDEN = new Location.Elsewhere(Errors.TOPIC_AUTHORIZATION_FAILED);
+private static final Location UNKNOWN_NAME = new Location.Unknown(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     private static final Location UNKNOWN_ID = new Location.Unknown(Errors.UNKNOWN_TOPIC_ID);
 
     private final Broker broker;
     private final SharedSync sync;
+private final Caller caller;
 
     /** @param leaderEpoch the one that the client knows, or {@link #NO_EPOCH} */
     public record Question(PartitionRef partition, int leaderEpoch) {}
@@ -39,9 +43,28 @@ public final class Directory {
     public record LeaderHint(NodeInfo node, int epoch) {}
 
     public Directory(Broker broker) {
-        this.broker = broker;
-        this.sync = new SharedSync(broker);
-    }
+this(broker, new SharedSync(broker), Caller.ANYONE);
+}
+
+private Directory(Broker broker, SharedSync sync, Caller caller) {
+this.broker = broker;
+this.sync = sync;
+this.caller = caller;
+}
+
+/** A view that has no topics but the caller's. */
+public Directory seenBy(Caller viewer) {
+return viewer == caller ? this : new Directory(broker, sync, viewer);
+}
+
+public Caller caller() {
+return caller;
+}
+
+public List<Topic> topics() {
+String tenant = caller.tenant();
+return tenant == null ? List.copyOf(catalog().topics()) : catalog().topicsOf(tenant);
+}
 
     public Broker broker() {
         return broker;
@@ -62,9 +85,9 @@ public final class Directory {
 
     public @Nullable Topic topic(@Nullable String name, Uuid id) {
         if (id.equals(Uuid.ZERO_UUID)) {
-            return name == null ? null : catalog().topic(name);
+            return name == null ? null : caller.see(catalog().topic(name));
         }
-        return catalog().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+        return caller.see(catalog().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits())));
     }
 
     public static Uuid idOf(Topic topic) {
@@ -79,7 +102,7 @@ public final class Directory {
     public Location locate(PartitionRef partition, int clientEpoch) {
         Topic topic = topic(partition.name(), partition.topicId());
         if (topic == null) {
-            return partition.isById() ? UNKNOWN_ID : UNKNOWN_NAME;
+            return partition.isById() ? UNKNOWN_ID : caller.mayName(partition.name()) ? UNKNOWN_NAME : FORBIDDEN;
         }
         if (!has(topic, partition.index())) {
             return UNKNOWN_NAME;

@@ -27,7 +27,7 @@ public sealed interface Location {
         }
     }
 
-    /** It exists or may exist, but this client can't be served here and now. The error is retriable. */
+    /** It exists or may exist, but this client can't be served here and now. The error is retriable, unless it is that the name is another tenant's. */
     record Elsewhere(Errors error) implements Location {}
 
     /** It isn't in this node's catalog, which proves nothing until the catalog has been synced. */

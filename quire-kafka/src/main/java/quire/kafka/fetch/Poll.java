@@ -1,5 +1,8 @@
 package quire.kafka.fetch;
 
+import quire.kafka.cluster.PartitionRef;
+import quire.model.Topic;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -223,7 +226,20 @@ final class Poll implements Runnable {
                 loop);
     }
 
-    private void answer() {
+    private void chargeReads() {
+for (Portion portion : portions) {
+PartitionRef partition = portion.cursor.partition;
+Topic topic = portion.records == null ? null : session.directory.topic(partition.name(), partition.topicId());
+if (topic != null && portion.records != null) {
+exchange.allowance().chargeRead(topic, portion.records.sizeInBytes());
+}
+}
+}
+
+private void answer() {
+if (exchange.allowance().isMetered()) {
+chargeReads();
+}
         var response = FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
         // Whatever was not quietly at its end is looked at again next time, starting with those that got nothing.
         for (Portion portion : portions) {

@@ -58,7 +58,7 @@ public final class ClientPort {
         return List.copyOf(loops.values());
     }
 
-    public void open(Routes routes) throws IOException {
+    public void open(Visitor.Reception reception) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -69,7 +69,7 @@ public final class ClientPort {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        accept(channel, routes);
+                        accept(channel, reception);
                     }
                 })
                 .bind(config.bindHost(), config.port())
@@ -84,10 +84,11 @@ public final class ClientPort {
         listener = bound.channel();
     }
 
-    private void accept(SocketChannel channel, Routes routes) {
-        if (admitsClients.getAsBoolean()) {
+    private void accept(SocketChannel channel, Visitor.Reception reception) {
+Visitor visitor = admitsClients.getAsBoolean() ? reception.receive(channel) : null;
+if (visitor != null) {
             Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
-            channel.pipeline().addLast(new Connection(channel, loop, routes));
+            channel.pipeline().addLast(new Connection(channel, loop, visitor));
         } else {
             channel.close();
         }

@@ -1,5 +1,8 @@
 package quire.kafka.net;
 
+import quire.kafka.quota.Allowance;
+import io.netty.handler.ssl.SslHandler;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -30,7 +33,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How long a stalled client keeps memory that others need. */
     private static final int SCARCE_STALL_SECONDS = 3;
 
-    private enum State {
+    /** A quota may be raised while its debt is being paid. */
+private static final int RECHECK_QUOTA_MILLIS = 1000;
+
+private enum State {
         OPEN,
         /** Starts nothing more, and closes when all is answered. */
         DISMISSED,
@@ -47,12 +53,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     final Loop loop;
     final InetSocketAddress client;
+final Visitor visitor;
+final Allowance allowance;
     private final SocketChannel channel;
-    private final Routes routes;
+    
     private final Inbox inbox;
     private final Outbox outbox;
     private final List<Lane> lanes = new ArrayList<>(2);
-    private State state = State.OPEN;
+    private final Alarms.Alarm throttleAlarm = new Alarms.Alarm(this::attendSoon);
+private State state = State.OPEN;
     private Progress progress = Progress.NEEDS_BYTES;
     private boolean attentionDue;
     private boolean held;
@@ -62,15 +71,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** When we began to wait for the client to send its next request, or the rest of it. */
     private long waitingSinceSeconds;
 
-    Connection(SocketChannel channel, Loop loop, Routes routes) {
+    Connection(SocketChannel channel, Loop loop, Visitor visitor) {
         this.channel = channel;
         this.loop = loop;
-        this.routes = routes;
+        this.visitor = visitor;
+allowance = visitor.allowance();
         client = channel.remoteAddress();
         inbox = new Inbox(loop.allocator());
         outbox = new Outbox(channel, loop, this::attendSoon);
         waitingSinceSeconds = loop.seconds();
-        channel.config().setRecvByteBufAllocator(new ReadSizes());
+        channel.config().setRecvByteBufAllocator(new ReadSizes(channel.pipeline().get(SslHandler.class) != null));
         loop.add(this);
     }
 
@@ -93,6 +103,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         state = state == State.OPEN ? State.ABANDONED : State.CLOSED;
         loop.remove(this);
+visitor.left();
         lanes.forEach(lane -> lane.endpoint.closed());
         attendSoon();
     }
@@ -158,7 +169,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (inbox.size() < Inbox.PREFIX_BYTES) {
             return Progress.NEEDS_BYTES;
         }
-        Route route = routes.find(inbox.apiKey(), inbox.apiVersion());
+        Route route = visitor.routes().find(inbox.apiKey(), inbox.apiVersion());
         if (inbox.frameBytes() > route.maxFrameBytes()) {
             throw new InvalidRequestException("a request of " + inbox.frameBytes() + " bytes is too large for its API");
         }
@@ -184,7 +195,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean reserve(Lane lane) {
-        if (held || lane.isFull() || outbox.isBacklogged()) {
+        if (held || lane.isFull() || outbox.isBacklogged() || isThrottled(lane)) {
             lane.stopWaiting();
             return false;
         }
@@ -193,7 +204,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return reservedBytes > 0;
     }
 
-    private void start(Lane lane) {
+    /** Some clients ignore the throttle time in replies, so a quota is enforced by leaving requests unread. */
+private boolean isThrottled(Lane lane) {
+int waitMillis = allowance.waitMillis(lane.route.key());
+if (waitMillis > 0 && state == State.ABANDONED) {
+// Nothing else would bound what departed clients leave waiting.
+state = State.CLOSED;
+} else if (waitMillis > 0) {
+loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
+}
+return waitMillis > 0;
+}
+
+private void start(Lane lane) {
         ByteBuffer frame = inbox.frame();
         Exchange exchange = new Exchange(this, lane, RequestHeader.parse(frame), reservedBytes);
         inbox.skipFrame();
@@ -201,6 +224,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         lane.started();
         outbox.expect(exchange);
         loop.counters.requests.add(1);
+allowance.chargeRequest();
         try {
             lane.endpoint.serve(exchange, frame);
         } catch (RuntimeException e) {
@@ -258,6 +282,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     boolean isOverdue() {
+if (visitor.mustLeave()) {
+return true;
+}
         long stall = loop.config.stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
         if (outbox.stalledSeconds() > (loop.replies().isExhausted() ? scarceStall : stall)) {
@@ -285,7 +312,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private Lane frontLane() {
-        return laneFor(routes.find(inbox.apiKey(), inbox.apiVersion()));
+        return laneFor(visitor.routes().find(inbox.apiKey(), inbox.apiVersion()));
     }
 
     /** Reads a large frame in large steps, and otherwise little that a pause would leave waiting in memory. */
@@ -294,8 +321,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         private static final int USUAL_BYTES = 32 << 10;
         private static final int LARGEST_BYTES = 256 << 10;
 
-        ReadSizes() {
-            super(READS_PER_TURN);
+        private final int leastBytes;
+
+/** @param encrypted if so, a frame's last byte may lie at the far end of a TLS record */
+ReadSizes(boolean encrypted) {
+super(READS_PER_TURN);
+leastBytes = encrypted ? USUAL_BYTES : 1;
         }
 
         @Override
@@ -304,7 +335,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 @Override
                 public int guess() {
                     if (reservedBytes > 0) {
-                        return Math.clamp(inbox.missingBytes(), 1, LARGEST_BYTES);
+                        return Math.clamp(inbox.missingBytes(), leastBytes, LARGEST_BYTES);
                     }
                     return loop.messages.isScarce() ? EARNEST_BYTES : USUAL_BYTES;
                 }

@@ -1,5 +1,7 @@
 package quire.kafka.net;
 
+import quire.kafka.quota.Allowance;
+
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -42,7 +44,15 @@ public final class Exchange {
         return header.apiVersion();
     }
 
-    public Loop loop() {
+    public Visitor visitor() {
+return connection.visitor;
+}
+
+public Allowance allowance() {
+return connection.allowance;
+}
+
+public Loop loop() {
         return connection.loop;
     }
 
@@ -50,7 +60,7 @@ public final class Exchange {
     public RequestContext context() {
         Executor background = loop().background();
         return new RequestContext(
-                header, connection.client, KafkaPrincipal.ANONYMOUS, large ? background : loop(), background);
+                header, connection.client, visitor().caller().principal(), large ? background : loop(), background);
     }
 
     /** Has the reply encoded in the background. Any thread may call this. */
@@ -64,7 +74,15 @@ public final class Exchange {
     }
 
     void reply(ApiMessage response, short version) {
-        finish(Reply.encode(header, response, version, loop().allocator()));
+        finish(encode(response, version));
+}
+
+private Reply encode(ApiMessage response, short version) {
+int throttleMillis = allowance().waitMillis(header.apiKey());
+if (throttleMillis > 0) {
+ThrottleNotice.add(response, version, throttleMillis);
+}
+return Reply.encode(header, response, version, loop().allocator());
     }
 
     public void finishWithoutReply() {
@@ -127,7 +145,7 @@ public final class Exchange {
     private void encode(ApiMessage response, @Nullable Throwable failure, ByteBuffer body) {
         try {
             ApiMessage message = failure == null ? response : errorReply(failure, body);
-            Reply encoded = Reply.encode(header, message, version(), loop().allocator());
+            Reply encoded = encode(message, version());
             loop().execute(() -> finish(encoded));
         } catch (RuntimeException e) {
             LOG.warn("Could not encode the reply to {}", header, e);

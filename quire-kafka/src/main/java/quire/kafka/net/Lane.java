@@ -12,7 +12,7 @@ final class Lane {
     Lane(Connection connection, Route route) {
         this.connection = connection;
         this.route = route;
-        endpoint = route.endpoints().apply(connection.loop);
+        endpoint = route.endpoints().apply(connection.loop, connection.visitor.caller());
         memory = connection.loop.memoryFor(route.key());
     }
 

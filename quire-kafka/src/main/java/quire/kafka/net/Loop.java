@@ -178,6 +178,6 @@ public final class Loop implements Executor {
         connections.stream()
                 .filter(Connection::isOverdue)
                 .toList()
-                .forEach(connection -> connection.drop("it was silent, or read nothing, for too long"));
+                .forEach(connection -> connection.drop("it was silent, read nothing or had no login for too long"));
     }
 }

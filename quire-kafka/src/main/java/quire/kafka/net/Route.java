@@ -1,5 +1,8 @@
 package quire.kafka.net;
 
+import java.util.function.BiFunction;
+import quire.kafka.Caller;
+
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.kafka.ApiHandler;
@@ -15,15 +18,19 @@ public record Route(
         short maxVersion,
         int maxFrameBytes,
         int maxUnanswered,
-        Function<Loop, Endpoint> endpoints) {
+        BiFunction<Loop, Caller, Endpoint> endpoints) {
 
     public static Route to(ApiHandler handler) {
         Endpoint endpoint = new HandlerEndpoint(handler);
         return new Route(
-                handler.key(), handler.minVersion(), handler.maxVersion(), handler.maxFrameBytes(), 256, _ -> endpoint);
+                handler.key(), handler.minVersion(), handler.maxVersion(), handler.maxFrameBytes(), 256, (_, _) -> endpoint);
     }
 
-    boolean serves(short version) {
+    Route withFramesUpTo(int bytes) {
+return new Route(key, minVersion, maxVersion, bytes, maxUnanswered, endpoints);
+}
+
+boolean serves(short version) {
         return version >= minVersion && version <= maxVersion;
     }
 }

@@ -33,7 +33,7 @@ public final class ProduceApi implements Endpoint {
                 key.latestVersion(false),
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
-                _ -> new ProduceApi(directory));
+                (_, caller) -> new ProduceApi(directory.seenBy(caller)));
     }
 
     @Override

@@ -48,7 +48,7 @@ public final class MetadataApi implements Endpoint {
                 key.latestVersion(false),
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
-                _ -> new MetadataApi(directory, admin));
+                (_, caller) -> new MetadataApi(directory.seenBy(caller), admin));
     }
 
     @Override
@@ -87,7 +87,7 @@ public final class MetadataApi implements Endpoint {
                 .sync()
                 .thenApplyAsync(
                         _ -> {
-                            List<Topic> topics = List.copyOf(directory.catalog().topics());
+                            List<Topic> topics = directory.topics();
                             MetadataReply reply = new MetadataReply(directory);
                             topics.forEach(reply::add);
                             return reply.response();
@@ -136,12 +136,15 @@ public final class MetadataApi implements Endpoint {
         return CompletableFuture.completedFuture(reply.response());
     }
 
-    private static Errors errorFor(MetadataRequestTopic missing, boolean certain) {
+    private Errors errorFor(MetadataRequestTopic missing, boolean certain) {
         boolean byId = !missing.topicId().equals(Uuid.ZERO_UUID);
         if (!byId && !TopicAdmin.isLegalName(missing.name())) {
             return Errors.INVALID_TOPIC_EXCEPTION;
         }
-        if (!certain) {
+        if (!byId && !directory.caller().mayName(missing.name())) {
+return Errors.TOPIC_AUTHORIZATION_FAILED;
+}
+if (!certain) {
             return Errors.LEADER_NOT_AVAILABLE;
         }
         return byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
@@ -150,7 +153,7 @@ public final class MetadataApi implements Endpoint {
     private List<String> missingNames(List<MetadataRequestTopic> wanted) {
         return wanted.stream()
                 .filter(topic -> topic.topicId().equals(Uuid.ZERO_UUID) && topic.name() != null && find(topic) == null)
-                .map(MetadataRequestTopic::name)
+                .map(MetadataRequestTopic::name).filter(directory.caller()::mayName)
                 .toList();
     }
 

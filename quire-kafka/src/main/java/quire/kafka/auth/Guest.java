@@ -1,0 +1,151 @@
+package quire.kafka.auth;
+
+import quire.kafka.quota.Allowance;
+import quire.security.Audit;
+import java.nio.ByteBuffer;
+import quire.kafka.Caller;
+import quire.kafka.net.Codec;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.Errors;
+import quire.kafka.net.Exchange;
+import java.net.InetAddress;
+import java.util.List;
+import quire.model.Login;
+import quire.security.Logins;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.net.Routes;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import quire.security.Scram;
+import quire.kafka.net.Visitor;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** One connection to a secure port. It gets one attempt to log in, and stays only while its login does. */
+final class Guest implements Visitor {
+    /** In calls of {@link #mustLeave}, which stop while this process does. */
+    private static final int SECONDS_TO_LOG_IN = 10;
+
+    private static final String PLAIN = "PLAIN";
+    private static final List<String> MECHANISMS = List.of(Scram.SHA_256.mechanism(), Scram.SHA_512.mechanism(), PLAIN);
+
+    private final Lobby lobby;
+    private final InetAddress from;
+    private final Allowance allowance;
+    private @Nullable Conversation conversation;
+    private @Nullable Login login;
+    private Caller caller = Caller.NOBODY;
+    private int secondsWaited;
+    private boolean gone;
+
+    Guest(Lobby lobby, InetAddress from, Allowance allowance) {
+        this.lobby = lobby;
+        this.from = from;
+        this.allowance = allowance;
+    }
+
+    @Override
+    public Caller caller() {
+        return caller;
+    }
+
+    @Override
+    public Routes routes() {
+        return login == null ? lobby.forStrangers : lobby.forMembers;
+    }
+
+    @Override
+    public Allowance allowance() {
+        return allowance;
+    }
+
+    @Override
+    public boolean mustLeave() {
+        return login == null ? ++secondsWaited > SECONDS_TO_LOG_IN : !lobby.logins.isCurrent(login);
+    }
+
+    @Override
+    public void left() {
+        gone = true;
+        if (login == null) {
+            lobby.exit(from);
+        }
+        allowance.disconnect();
+    }
+
+    /** SaslHandshake. */
+    void choose(Exchange exchange, ByteBuffer body) {
+        String mechanism = Codec.parse(new SaslHandshakeRequestData(), body, exchange.version()).mechanism();
+        Errors error = Errors.NONE;
+        if (conversation != null || login != null) {
+            error = Errors.ILLEGAL_SASL_STATE;
+        } else if (exchange.version() == 0) {
+            error = Errors.UNSUPPORTED_VERSION;
+        } else if (!MECHANISMS.contains(mechanism)) {
+            error = Errors.UNSUPPORTED_SASL_MECHANISM;
+        } else if (mechanism.equals(PLAIN)) {
+            conversation = new Conversation.Plain(lobby.logins, from);
+        } else {
+            conversation = new ScramConversation(mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, lobby.logins, from);
+        }
+        exchange.reply(new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
+        if (error != Errors.NONE) {
+            exchange.holdOthersBack();
+            exchange.dismissClient();
+        }
+    }
+
+    /** SaslAuthenticate. */
+    void prove(Exchange exchange, ByteBuffer body) {
+        String message = new String(Codec.parse(new SaslAuthenticateRequestData(), body, exchange.version()).authBytes(), UTF_8);
+        Conversation current = conversation;
+        exchange.holdOthersBack();
+        if (current == null) {
+            refuse(exchange, Errors.ILLEGAL_SASL_STATE, "A connection logs in once, after a SaslHandshake.");
+            return;
+        }
+        CompletableFuture.supplyAsync(() -> current.next(message), lobby.tls.clientWork())
+                .exceptionally(_ -> Conversation.MALFORMED)
+                .thenAcceptAsync(step -> take(step, exchange), exchange.loop());
+    }
+
+    private void take(Conversation.Step step, Exchange exchange) {
+        switch (step) {
+            case Conversation.Challenge(byte[] bytes) -> goOn(exchange, bytes);
+            case Conversation.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(exchange, bytes);
+            case Conversation.Refused(var verdict) when verdict == Logins.Verdict.WRONG -> refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "Wrong login or password.");
+            default -> {
+                // Clients give up for good after an error, but try again after a close, and these refusals pass.
+                exchange.finishWithoutReply();
+                exchange.dismissClient();
+            }
+        }
+    }
+
+    private boolean admit(Login accepted) {
+        Caller known = Caller.loggedInAs(accepted.name());
+        if (gone) {
+            return false;
+        }
+        if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant())) {
+            Audit.refusal(accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
+            return false;
+        }
+        lobby.exit(from);
+        conversation = null;
+        login = accepted;
+        caller = known;
+        return true;
+    }
+
+    private static void goOn(Exchange exchange, byte[] bytes) {
+        exchange.reply(new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(bytes));
+        exchange.letOthersStart();
+    }
+
+    private static void refuse(Exchange exchange, Errors error, String message) {
+        exchange.reply(new SaslAuthenticateResponseData().setErrorCode(error.code()).setErrorMessage(message));
+        exchange.dismissClient();
+    }
+}

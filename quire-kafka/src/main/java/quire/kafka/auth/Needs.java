@@ -1,0 +1,48 @@
+package quire.kafka.auth;
+
+import quire.kafka.Caller;
+import java.util.Collection;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * What a request asks to touch.
+ *
+ * @param cluster whether only an operator may ask it
+ */
+record Needs(boolean cluster, List<String> topics, List<String> groups) {
+    static final Needs NOTHING = new Needs(false, List.of(), List.of());
+    static final Needs OPERATOR = new Needs(true, List.of(), List.of());
+
+    static <T> Needs topics(Collection<T> items, Function<T, @Nullable String> name) {
+        return NOTHING.andTopics(items, name);
+    }
+
+    static Needs groups(List<String> groups) {
+        return new Needs(false, List.of(), groups);
+    }
+
+    static Needs group(String group) {
+        return groups(List.of(group));
+    }
+
+    /** @param name gives null for an item that names no topic */
+    <T> Needs andTopics(@Nullable Collection<T> items, Function<T, @Nullable String> name) {
+        return items == null ? this : new Needs(cluster, Stream.concat(topics.stream(), items.stream().map(name).filter(Objects::nonNull)).toList(), groups);
+    }
+
+    /** A request that asks for anything that it shouldn't is refused whole. */
+    Errors refusalFor(Caller caller) {
+        if (cluster && !caller.isUnrestricted()) {
+            return Errors.CLUSTER_AUTHORIZATION_FAILED;
+        }
+        if (!groups.stream().allMatch(caller::mayName)) {
+            return Errors.GROUP_AUTHORIZATION_FAILED;
+        }
+        return topics.stream().allMatch(caller::mayName) ? Errors.NONE : Errors.TOPIC_AUTHORIZATION_FAILED;
+    }
+}

@@ -1,0 +1,37 @@
+package quire.kafka.net;
+
+import quire.kafka.quota.Allowance;
+import quire.kafka.Caller;
+import io.netty.channel.Channel;
+import org.jspecify.annotations.Nullable;
+
+/** What the port knows of whoever is on one connection. For the connection's loop only. */
+public interface Visitor {
+    Caller caller();
+
+    /** What it may ask just now. */
+    Routes routes();
+
+    Allowance allowance();
+
+    /** Asked about once a second. */
+    default boolean mustLeave() {
+        return false;
+    }
+
+    default void left() {}
+
+    /** Meets each new connection. */
+    interface Reception {
+        /** Null turns it away. May put handlers ahead of the connection's own. */
+        @Nullable Visitor receive(Channel channel);
+    }
+
+    /** While authentication is off. */
+    record Trusted(Routes routes, Allowance allowance) implements Visitor {
+        @Override
+        public Caller caller() {
+            return Caller.ANYONE;
+        }
+    }
+}

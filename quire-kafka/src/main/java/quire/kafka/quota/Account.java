@@ -1,0 +1,85 @@
+package quire.kafka.quota;
+
+import java.util.Arrays;
+import quire.security.Bucket;
+import java.util.function.LongSupplier;
+import quire.model.Quota;
+import quire.model.Tenants;
+import java.util.concurrent.TimeUnit;
+
+/** What one tenant has used on this node. All its connections share it. */
+final class Account {
+    private static final long RECOUNT_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final Quota[] QUOTAS = Quota.values();
+
+    /** The quotas that are rates come first. */
+    private static final int RATES = Quota.REQUESTS.ordinal() + 1;
+
+    private final String tenant;
+    private final Tenants tenants;
+    private final LongSupplier countStoredBytes;
+    private final long[] limits = new long[QUOTAS.length];
+    private final long[] totals = new long[RATES];
+    private final Bucket[] buckets = new Bucket[RATES];
+    private long limitsVersion = -1;
+    private int connections;
+    private long storedBytes;
+    private long countedNanos;
+
+    Account(String tenant, Tenants tenants, LongSupplier countStoredBytes) {
+        this.tenant = tenant;
+        this.tenants = tenants;
+        this.countStoredBytes = countStoredBytes;
+        long now = System.nanoTime();
+        Arrays.setAll(buckets, _ -> new Bucket(now));
+        countedNanos = now - RECOUNT_NANOS;
+    }
+
+    synchronized void spend(Quota rate, long amount) {
+        totals[rate.ordinal()] += amount;
+        buckets[rate.ordinal()].spend(amount, limit(rate), System.nanoTime());
+    }
+
+    synchronized int waitMillis(Quota rate) {
+        return buckets[rate.ordinal()].waitMillis(limit(rate), System.nanoTime());
+    }
+
+    /** Between counts, whatever was let in is assumed to have been stored. */
+    synchronized boolean tryStore(int bytes) {
+        long limit = limit(Quota.STORED_BYTES);
+        if (limit == Quota.UNLIMITED) {
+            return true;
+        }
+        long now = System.nanoTime();
+        if (now - countedNanos >= RECOUNT_NANOS) {
+            countedNanos = now;
+            storedBytes = countStoredBytes.getAsLong();
+        }
+        boolean fits = storedBytes + bytes <= limit;
+        storedBytes += fits ? bytes : 0;
+        return fits;
+    }
+
+    synchronized boolean tryConnect() {
+        boolean fits = connections < limit(Quota.CONNECTIONS);
+        connections += fits ? 1 : 0;
+        return fits;
+    }
+
+    synchronized void disconnect() {
+        connections--;
+    }
+
+    synchronized Usage usage(long stored) {
+        return new Usage(tenant, totals[Quota.BYTES_IN.ordinal()], totals[Quota.BYTES_OUT.ordinal()], totals[Quota.REQUESTS.ordinal()], connections, stored);
+    }
+
+    private long limit(Quota quota) {
+        long version = tenants.version();
+        if (version != limitsVersion) {
+            limitsVersion = version;
+            Arrays.setAll(limits, index -> tenants.limit(tenant, QUOTAS[index]));
+        }
+        return limits[quota.ordinal()];
+    }
+}

@@ -1,0 +1,90 @@
+package quire.kafka.quota;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+import quire.model.Quota;
+import quire.model.Topic;
+
+/**
+ * Charges one connection's traffic, and says how long its next request must wait. Bytes are charged to the topic's
+ * tenant, whoever sends them; requests and the connection itself, to the tenant that logged in.
+ */
+public final class Allowance {
+    private final Accounts accounts;
+    private @Nullable Account own;
+
+    /** The accounts whose debts hold up this connection's writes and reads. */
+    private @Nullable Account writer;
+
+    private @Nullable Account reader;
+
+    public Allowance(Accounts accounts) {
+        this.accounts = accounts;
+    }
+
+    /** False if the tenant has all the connections that it may. */
+    public boolean tryConnect(String tenant) {
+        Account account = accounts.of(tenant);
+        if (account.tryConnect()) {
+            own = account;
+            writer = account;
+            reader = account;
+        }
+        return own != null;
+    }
+
+    public void disconnect() {
+        if (own != null) {
+            own.disconnect();
+        }
+    }
+
+    /** False while there is nothing to charge to, so that callers can skip their sums. */
+    public boolean isMetered() {
+        return accounts.areKept();
+    }
+
+    public void chargeRequest() {
+        if (own != null) {
+            own.spend(Quota.REQUESTS, 1);
+        }
+    }
+
+    /** False if the tenant may store no more. */
+    public boolean tryWrite(Topic topic, int bytes) {
+        if (!isMetered()) {
+            return true;
+        }
+        Account account = accountOf(topic);
+        if (!account.tryStore(bytes)) {
+            return false;
+        }
+        writer = charge(account, Quota.BYTES_IN, bytes, writer);
+        return true;
+    }
+
+    public void chargeRead(Topic topic, int bytes) {
+        reader = charge(accountOf(topic), Quota.BYTES_OUT, bytes, reader);
+    }
+
+    /** A debt for writing holds up only writes, and one for reading only reads, so heartbeats get through. */
+    public int waitMillis(ApiKeys key) {
+        int forBytes = key == ApiKeys.PRODUCE ? debt(writer, Quota.BYTES_IN) : key == ApiKeys.FETCH ? debt(reader, Quota.BYTES_OUT) : 0;
+        return Math.max(forBytes, debt(own, Quota.REQUESTS));
+    }
+
+    /** A tenant can reach only its own topics. */
+    private Account accountOf(Topic topic) {
+        return own != null ? own : accounts.of(topic.tenant());
+    }
+
+    /** Returns the account to watch from now on. */
+    private static Account charge(Account account, Quota rate, int bytes, @Nullable Account watched) {
+        account.spend(rate, bytes);
+        return watched != null && watched != account && watched.waitMillis(rate) > 0 ? watched : account;
+    }
+
+    private static int debt(@Nullable Account account, Quota rate) {
+        return account == null ? 0 : account.waitMillis(rate);
+    }
+}

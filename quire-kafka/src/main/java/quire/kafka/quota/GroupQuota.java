@@ -1,0 +1,133 @@
+package quire.kafka.quota;
+
+import quire.kafka.ApiHandler;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import java.util.HashMap;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import java.util.List;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import java.util.Optional;
+import quire.model.Quota;
+import quire.kafka.RequestContext;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import quire.model.Topic;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+/**
+ * Limits the groups that a tenant has on this node. A request for a group that is known to be here passes at once. For
+ * any other, the coordinator is asked which groups it has, since they come with a failover and go by expiry.
+ */
+public final class GroupQuota {
+    /** How long a group that was let in counts, even if the coordinator doesn't list it yet. */
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** A tenant that keeps naming new groups must not keep the coordinator listing. */
+    private static final long LISTING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Accounts accounts;
+    private final Map<String, Roll> rolls = new ConcurrentHashMap<>();
+    private final ApiHandler listGroups;
+    private CompletableFuture<Map<String, Set<String>>> listing = completedFuture(Map.of());
+    private long listedNanos = System.nanoTime() - LISTING_NANOS;
+
+    private GroupQuota(Accounts accounts, ApiHandler listGroups) {
+        this.accounts = accounts;
+        this.listGroups = listGroups;
+    }
+
+    /** Puts the quota before those of the handlers that can make a group. */
+    public static List<ApiHandler> limit(List<ApiHandler> handlers, Accounts accounts) {
+        return handlers.stream()
+                .filter(handler -> handler.key() == ApiKeys.LIST_GROUPS)
+                .findFirst()
+                .map(list -> handlers.stream().map(new GroupQuota(accounts, list)::limit).toList())
+                .orElse(handlers);
+    }
+
+    private ApiHandler limit(ApiHandler handler) {
+        return handler.withAction((context, request) -> {
+            String group = accounts.areKept() ? groupMadeBy(request) : null;
+            if (group == null || accounts.limit(Topic.tenantOf(group), Quota.GROUPS) == Quota.UNLIMITED) {
+                return handler.action().apply(context, request);
+            }
+            return rolls.computeIfAbsent(Topic.tenantOf(group), Roll::new).admit(group, context, () -> handler.action().apply(context, request));
+        });
+    }
+
+    private static @Nullable String groupMadeBy(ApiMessage request) {
+        return switch (request) {
+            case JoinGroupRequestData join -> join.groupId();
+            case ConsumerGroupHeartbeatRequestData heartbeat -> heartbeat.groupId();
+            case OffsetCommitRequestData commit -> commit.groupId();
+            default -> null;
+        };
+    }
+
+    /** By tenant. Fails while a shard is changing hands. */
+    private synchronized CompletableFuture<Map<String, Set<String>>> list(RequestContext context) {
+        if (listing.isDone() && System.nanoTime() - listedNanos >= LISTING_NANOS) {
+            listedNanos = System.nanoTime();
+            listing = listGroups.action().apply(context, new ListGroupsRequestData()).thenApplyAsync(response -> byTenant((ListGroupsResponseData) response), context.background());
+        }
+        return listing;
+    }
+
+    private static Map<String, Set<String>> byTenant(ListGroupsResponseData response) {
+        Errors.forCode(response.errorCode()).maybeThrow();
+        return response.groups().stream().map(ListGroupsResponseData.ListedGroup::groupId).collect(Collectors.groupingBy(Topic::tenantOf, Collectors.toSet()));
+    }
+
+    /** One tenant's groups, with when each was let in. */
+    private final class Roll {
+        private final String tenant;
+        private final Map<String, Long> admittedNanos = new HashMap<>();
+
+        /** Requests queue behind one that waits, or a connection's commits could overtake each other. */
+        private CompletableFuture<?> last = completedFuture(null);
+
+        Roll(String tenant) {
+            this.tenant = tenant;
+        }
+
+        synchronized CompletableFuture<? extends ApiMessage> admit(String group, RequestContext context, Supplier<CompletableFuture<? extends ApiMessage>> serve) {
+            if (last.isDone() && admittedNanos.containsKey(group)) {
+                return serve.get();
+            }
+            CompletableFuture<Optional<Set<String>>> listed = list(context).handle((all, failure) -> failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
+            CompletableFuture<CompletableFuture<? extends ApiMessage>> started = last.handle((_, _) -> tenant)
+                    .thenCombineAsync(listed, (_, present) -> {
+                        enrol(group, present);
+                        return serve.get();
+                    }, context.executor());
+            last = started;
+            return started.thenCompose(reply -> reply.thenApply(ApiMessage.class::cast));
+        }
+
+        private synchronized void enrol(String group, Optional<Set<String>> present) {
+            long now = System.nanoTime();
+            present.ifPresent(groups -> {
+                admittedNanos.entrySet().removeIf(known -> now - known.getValue() > SETTLING_NANOS && !groups.contains(known.getKey()));
+                groups.forEach(each -> admittedNanos.putIfAbsent(each, now - SETTLING_NANOS));
+            });
+            long limit = accounts.limit(tenant, Quota.GROUPS);
+            if (!admittedNanos.containsKey(group) && admittedNanos.size() >= limit) {
+                throw present.isEmpty()
+                        ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()
+                        : Errors.GROUP_AUTHORIZATION_FAILED.exception("Tenant %s may have at most %d groups on a node.".formatted(tenant, limit));
+            }
+            admittedNanos.putIfAbsent(group, now);
+        }
+    }
+}
