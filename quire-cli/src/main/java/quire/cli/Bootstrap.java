@@ -1,5 +1,14 @@
 package quire.cli;
 
+import quire.http.Access;
+import quire.security.ClientLogin;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Properties;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -24,9 +33,13 @@ final class Bootstrap {
     @Nullable
     String given;
 
-    static Bootstrap of(String addresses) {
+    @Option(names = "--client-config", paramLabel = "FILE", defaultValue = "${env:QUIRE_CLIENT_CONFIG}", description = "A Java client's settings, with the login for a secure cluster. Default: $QUIRE_CLIENT_CONFIG, else those of the cluster in ./.quire.")
+@Nullable Path clientConfig;
+
+static Bootstrap of(LocalLayout layout) {
         var bootstrap = new Bootstrap();
-        bootstrap.given = addresses;
+        bootstrap.given = layout.bootstrap();
+bootstrap.clientConfig = new LocalSecurity(layout).clientConfig();
         return bootstrap;
     }
 
@@ -37,7 +50,30 @@ final class Bootstrap {
         return Arrays.stream(list.split(",")).map(Bootstrap::parse).toList();
     }
 
-    static Address parse(String text) {
+    Map<String, String> clientSettings() {
+Path file = clientConfig != null || given != null ? clientConfig : LocalLayout.read(Path.of(LocalLayout.DEFAULT_DIR)).map(layout -> new LocalSecurity(layout).clientConfig()).orElse(null);
+if (file == null) {
+return Map.of();
+}
+var properties = new Properties();
+try (Reader reader = Files.newBufferedReader(file)) {
+properties.load(reader);
+} catch (IOException e) {
+throw new CommandFailure(CommandFailure.MISUSED, "can't read the client configuration: " + e);
+}
+return properties.stringPropertyNames().stream().collect(Collectors.toMap(key -> key, properties::getProperty));
+}
+
+Access access() {
+ClientLogin login = ClientLogin.fromJava(clientSettings()).orElse(null);
+try {
+return login == null ? Access.OPEN : Access.overTls(login.authorities(), login);
+} catch (IOException e) {
+throw new UncheckedIOException(e);
+}
+}
+
+static Address parse(String text) {
         Matcher parts = ADDRESS.matcher(text.strip());
         if (!parts.matches() || Integer.parseInt(parts.group(2)) > LocalLayout.HIGHEST_PORT) {
             throw new CommandFailure(CommandFailure.MISUSED, "--bootstrap takes HOST:PORT, not '" + text + "'");
@@ -48,7 +84,7 @@ final class Bootstrap {
     CommandFailure unreachable() {
         return new CommandFailure(
                 CommandFailure.UNREACHABLE,
-                "no node answers at " + this + "; check --bootstrap, or start a cluster with `quire cluster up`");
+                "no node answers at " + this + "; check --bootstrap (and --client-config, if it is secure), or start a cluster with `quire cluster up`");
     }
 
     @Override

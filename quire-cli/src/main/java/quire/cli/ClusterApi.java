@@ -17,7 +17,7 @@ final class ClusterApi {
     @Mixin
     Bootstrap bootstrap;
 
-    private interface Call<T> {
+    interface Call<T> {
         T on(ApiClient node) throws IOException;
     }
 
@@ -55,11 +55,11 @@ final class ClusterApi {
         });
     }
 
-    static ApiClient of(Address node) {
-        return new ApiClient(node, TIMEOUT);
+    ApiClient of(Address node) {
+return new ApiClient(node, TIMEOUT, bootstrap.access());
     }
 
-    private <T> T call(Call<T> call) {
+    <T> T call(Call<T> call) {
         Address node = bestPlaced();
         try {
             return call.on(of(node));
@@ -73,7 +73,7 @@ final class ClusterApi {
         Address answering = null;
         for (Address node : bootstrap.addresses()) {
             try {
-                if (new ApiClient(node, PROBE_TIMEOUT).notReady().isEmpty()) {
+                if (new ApiClient(node, PROBE_TIMEOUT, bootstrap.access()).notReady().isEmpty()) {
                     return node;
                 }
                 answering = answering == null ? node : answering;

@@ -1,5 +1,8 @@
 package quire.cli;
 
+import java.util.concurrent.Callable;
+import java.io.IOException;
+
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,7 +34,10 @@ final class ClusterCommand {
                     Examples:
                       quire cluster up
                       JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set journals=300""")
-    static final class Up implements Runnable {
+    static final class Up implements Callable<Integer> {
+@Option(names = "--secure", description = "Use TLS and logins. Makes development certificates and an operator's login.")
+boolean secure;
+
         @Option(names = "--nodes", paramLabel = "N", description = "Default: 3, which is the least.")
         @Nullable
         Integer nodes;
@@ -55,13 +61,14 @@ final class ClusterCommand {
         @Mixin
         Output output;
 
-        record Started(String bootstrap, String console, List<Running> nodes) {}
+        record Started(String bootstrap, String console, @Nullable String clientConfig, List<Running> nodes) {}
 
         record Running(int id, String address, long pid, String log) {}
 
         @Override
-        public void run() {
-            LocalLayout layout = layout();
+        public Integer call() throws IOException {
+LocalLayout layout = secure ? new LocalSecurity(layout()).setUp() : layout();
+var security = new LocalSecurity(layout);
             System.err.println("Starting " + layout.nodes() + " nodes in " + folder.dir + " ...");
             List<Running> running = LocalCluster.start(layout).nodes().stream()
                     .map(node -> new Running(
@@ -70,8 +77,10 @@ final class ClusterCommand {
                             node.pid(),
                             layout.log(node.id()).toString()))
                     .toList();
-            var started = new Started(layout.bootstrap(), ApiClient.consoleOf(layout.address(1)), running);
-            output.print(started, () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console());
+            var started = new Started(layout.bootstrap(), security.access().urlOf(layout.address(1)), Objects.toString(security.clientConfig(), null), running);
+String instructions = security.instructions();
+            output.print(started, () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console() + instructions);
+return 0;
         }
 
         private LocalLayout layout() {
@@ -134,7 +143,7 @@ final class ClusterCommand {
         public void run() {
             LocalCluster cluster =
                     LocalCluster.prepare(LocalCluster.open(folder.dir).layout().setAll(settings));
-            var api = new ClusterApi(Bootstrap.of(cluster.bootstrap()));
+            var api = new ClusterApi(Bootstrap.of(cluster.layout()));
             Integer controller = api.cluster().controller();
             List<LocalNode> order = cluster.nodes().stream()
                     .filter(LocalNode::isRunning)

@@ -78,7 +78,7 @@ final class ControllerCommand {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
             // It passes the decision on to the others that wait.
-            ClusterApi.of(Bootstrap.parse(waiting.getFirst().address())).acceptControllerLoss();
+            api.of(Bootstrap.parse(waiting.getFirst().address())).acceptControllerLoss();
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(Map.of("nodes", told, "lossAccepted", true), () -> "Controllers " + told + " may now vote.");
             return 0;

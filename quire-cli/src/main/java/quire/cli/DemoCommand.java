@@ -1,5 +1,7 @@
 package quire.cli;
 
+import quire.http.Access;
+
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,7 +57,7 @@ final class DemoCommand implements Callable<Integer> {
         try (var cluster = LocalCluster.start(LocalLayout.onFreePorts(dir, nodes))) {
             // Not node 1's, which is killed.
             System.out.println(
-                    "Watch it at " + ApiClient.consoleOf(cluster.layout().address(2)));
+                    "Watch it at " + Access.OPEN.urlOf(cluster.layout().address(2)));
             var script = new DemoScript(cluster);
             Report report = Bench.run(
                     BenchOptions.parse(

@@ -96,7 +96,8 @@ final class KafkaClients {
         settings.put("bootstrap.servers", bootstrap.toString());
         settings.put("client.id", "quire-cli");
         settings.put("metric.reporters", "");
-        settings.putAll(overrides);
+        settings.putAll(bootstrap.clientSettings());
+settings.putAll(overrides);
         return settings;
     }
 

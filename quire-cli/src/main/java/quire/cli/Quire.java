@@ -29,7 +29,7 @@ import quire.node.SettingsReference;
             NodeCommand.class,
             ClusterCommand.class,
             TopicCommand.class,
-            GroupCommand.class,
+            GroupCommand.class, TenantCommands.class, OperatorCommand.class,
             ProduceCommand.class,
             ConsumeCommand.class,
             StatusCommand.class,

@@ -1,5 +1,7 @@
 package quire.security;
 
+import java.util.Objects;
+
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.util.concurrent.Executor;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -182,8 +185,9 @@ public final class Tls implements AutoCloseable {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
-            boolean handshake = cause.getCause() instanceof javax.net.ssl.SSLHandshakeException;
-            String reason = handshake ? cause.getCause().getMessage() : cause.getClass().getSimpleName();
+            Throwable root = Objects.requireNonNullElse(cause.getCause(), cause);
+boolean handshake = root instanceof SSLHandshakeException;
+String reason = handshake ? root.getMessage() : root.getClass().getSimpleName();
             if (betweenNodes && handshake) {
                 Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", "" + reason);
             } else {

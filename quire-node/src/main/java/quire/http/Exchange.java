@@ -1,5 +1,10 @@
 package quire.http;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,12 +24,28 @@ import org.slf4j.LoggerFactory;
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-    private final Routes routes;
-    private boolean asked;
+    private static final int SECONDS_TO_ASK = 10;
+private static final int SECONDS_TO_FINISH = 60;
 
-    Exchange(Routes routes) {
-        this.routes = routes;
-    }
+private final Routes routes;
+    private final Doorkeeper doorkeeper;
+private boolean asked;
+
+    Exchange(Routes routes, Doorkeeper doorkeeper) {
+this.routes = routes;
+this.doorkeeper = doorkeeper;
+}
+
+/** Deadlines run from the start, so that sending or reading a byte now and then doesn't put them off. */
+@Override
+public void channelActive(ChannelHandlerContext context) {
+var toAsk = context.executor().schedule(() -> { if (!asked) { context.close(); } }, SECONDS_TO_ASK, TimeUnit.SECONDS);
+var toFinish = context.executor().schedule(() -> context.close(), SECONDS_TO_FINISH, TimeUnit.SECONDS);
+context.channel().closeFuture().addListener(_ -> {
+toAsk.cancel(false);
+toFinish.cancel(false);
+});
+}
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
@@ -34,7 +55,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         asked = true;
         CompletableFuture<Response> answer;
         try {
-            answer = routes.answer(parse(request));
+            answer = answer(request, context);
         } catch (RuntimeException e) {
             answer = CompletableFuture.failedFuture(e);
         }
@@ -46,7 +67,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         context.close();
     }
 
-    private static Request parse(FullHttpRequest request) {
+    private CompletableFuture<Response> answer(FullHttpRequest request, ChannelHandlerContext context) {
         if (request.decoderResult().isFailure()) {
             throw new ApiException(
                     ApiException.BAD_REQUEST, "that is not an HTTP request; Kafka's port is three lower");
@@ -61,7 +82,10 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         }
         try {
             var uri = new QueryStringDecoder(request.uri());
-            return new Request(method, uri.path(), uri.parameters());
+            String path = uri.path();
+Map<String, List<String>> parameters = uri.parameters();
+byte[] body = ByteBufUtil.getBytes(request.content());
+return doorkeeper.check(context.channel(), path, request.headers().get(HttpHeaderNames.AUTHORIZATION, "")).thenCompose(pass -> routes.answer(new Request(method, path, parameters, body, pass)));
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
         }
@@ -89,6 +113,9 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src 'self' data:")
                 .set("x-content-type-options", "nosniff");
-        context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+        if (response.status() == ApiException.UNAUTHORIZED) {
+message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quire operators\"");
+}
+context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
     }
 }

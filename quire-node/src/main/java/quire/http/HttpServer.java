@@ -1,5 +1,10 @@
 package quire.http;
 
+import io.netty.channel.Channel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import quire.security.Tls;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -17,10 +22,10 @@ import java.util.concurrent.TimeUnit;
 
 /** Listens on a node's HTTP port, with one thread. */
 public final class HttpServer implements AutoCloseable {
-    private static final int IDLE_SECONDS = 60;
+    private static final int MAX_CONNECTIONS = 256;
 
-    /** No request has a body, so this only has to let a careless client's through. */
-    private static final int MAX_BODY_BYTES = 1024;
+    /** For a batch of new tenants. */
+    private static final int MAX_BODY_BYTES = 64 << 10;
 
     private final EventLoopGroup loop;
     private final int port;
@@ -33,6 +38,9 @@ public final class HttpServer implements AutoCloseable {
     /** @throws IOException with a one-line message, if the port can't be had */
     public static HttpServer start(String bindHost, int port, NodeView node) throws IOException {
         var routes = new Routes(node);
+Tls tls = node.tls();
+var doorkeeper = new Doorkeeper(tls, node.broker().cluster().catalog().tenants());
+SequencedSet<Channel> open = new LinkedHashSet<>();
         var loop = new MultiThreadIoEventLoopGroup(
                 1, Thread.ofPlatform().name("http").daemon().factory(), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
@@ -41,11 +49,14 @@ public final class HttpServer implements AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        channel.pipeline()
-                                .addLast(new ReadTimeoutHandler(IDLE_SECONDS))
+                        makeRoom(channel, open);
+if (tls != null) {
+channel.pipeline().addLast(tls.acceptOperator());
+}
+channel.pipeline()
                                 .addLast(new HttpServerCodec())
                                 .addLast(new HttpObjectAggregator(MAX_BODY_BYTES))
-                                .addLast(new Exchange(routes));
+                                .addLast(new Exchange(routes, doorkeeper));
                     }
                 })
                 .bind(bindHost, port)
@@ -60,7 +71,16 @@ public final class HttpServer implements AutoCloseable {
         return new HttpServer(loop, ((InetSocketAddress) bound.channel().localAddress()).getPort());
     }
 
-    /** The one that the system chose, if 0 was asked for. */
+    /** The oldest gives way, so that silent connections can't keep health checks out. */
+private static void makeRoom(Channel newcomer, SequencedSet<Channel> open) {
+if (open.size() >= MAX_CONNECTIONS) {
+open.removeFirst().close();
+}
+open.add(newcomer);
+newcomer.closeFuture().addListener(_ -> open.remove(newcomer));
+}
+
+/** The one that the system chose, if 0 was asked for. */
     public int port() {
         return port;
     }

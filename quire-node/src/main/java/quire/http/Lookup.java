@@ -1,5 +1,7 @@
 package quire.http;
 
+import quire.security.Tls;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,7 +60,18 @@ final class Lookup {
 
     private final ClusterState cluster;
 
-    Lookup(NodeView node) {
+    private final Map<String, Object> security = new HashMap<>();
+
+/** On a secure node, it logs in as the operator who asks. */
+Lookup(NodeView node, Doorkeeper.Pass pass) {
+Tls tls = node.tls();
+if (tls != null) {
+if (pass.login() == null) {
+throw new ApiException(ApiException.FORBIDDEN, "searching needs an operator's password");
+}
+security.putAll(pass.login().forJava());
+security.putAll(Map.of("ssl.truststore.type", "PEM", "ssl.truststore.certificates", tls.trustedByClients()));
+}
         this.cluster = node.broker().cluster();
     }
 
@@ -139,11 +152,13 @@ final class Lookup {
         if (nodes.isEmpty()) {
             throw new ApiException(ApiException.UNAVAILABLE, "this node hasn't heard from a controller yet");
         }
-        Admin admin = Admin.create(Map.of(
+        Map<String, Object> settings = new HashMap<>(security);
+settings.putAll(Map.of(
                 "bootstrap.servers", nodes,
                 "request.timeout.ms", TIMEOUT_MILLIS,
                 "default.api.timeout.ms", TIMEOUT_MILLIS,
                 "metric.reporters", ""));
+Admin admin = Admin.create(settings);
         try {
             return work.apply(admin);
         } finally {

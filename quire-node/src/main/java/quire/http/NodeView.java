@@ -1,5 +1,9 @@
 package quire.http;
 
+import quire.kafka.quota.Accounts;
+import org.jspecify.annotations.Nullable;
+import quire.security.Tls;
+
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,11 @@ public interface NodeView {
     Optional<QuorumStatus> quorum();
 
     StoreStats storage();
+
+/** Null while authentication is off. */
+@Nullable Tls tls();
+
+Accounts accounts();
 
     KafkaStats clients();
 

@@ -15,10 +15,12 @@ final class Routes {
     private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
 
     private final NodeView node;
+private final TenantRoutes tenants;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
 
     Routes(NodeView node) {
         this.node = node;
+this.tenants = new TenantRoutes(node);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -32,12 +34,20 @@ final class Routes {
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
-            case "GET /api/search" -> slowly(() -> Response.json(new Lookup(node).search(request.text("q"))));
-            case "GET /api/topic" -> slowly(() -> Response.json(new Lookup(node).topic(request.text("name"))));
-            case "GET /api/group" -> slowly(() -> Response.json(new Lookup(node).group(request.text("name"))));
-            case "POST /api/duty" -> administer(new AdminCommand.SetDuty(request.number("node"), duty(request)));
-            case "POST /api/journal/accept-loss" -> administer(new AdminCommand.AcceptLoss(request.number("journal")));
-            case "POST /api/controller/accept-loss" -> slowly(this::acceptControllerLoss);
+            case "GET /api/search" -> slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
+            case "GET /api/topic" -> slowly(() -> Response.json(new Lookup(node, request.pass()).topic(request.text("name"))));
+            case "GET /api/group" -> slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));
+            case "POST /api/duty" -> administer(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
+            case "POST /api/journal/accept-loss" -> administer(request, new AdminCommand.AcceptLoss(request.number("journal")));
+            case "POST /api/controller/accept-loss" -> slowly(() -> acceptControllerLoss(request));
+case "GET /api/tenants" -> slowly(tenants::list);
+case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
+case "GET /api/usage" -> slowly(() -> tenants.usage(request));
+case "POST /api/tenants" -> slowly(() -> tenants.create(request));
+case "POST /api/tenant/delete" -> slowly(() -> administer(request, tenants.delete(request)).join());
+case "POST /api/login" -> administer(request, TenantRoutes.putLogin(request));
+case "POST /api/login/revoke" -> slowly(() -> administer(request, tenants.revoke(request)).join());
+case "POST /api/quotas" -> administer(request, TenantRoutes.setQuotas(request));
             default -> slowly(() -> ConsoleFiles.serve(request));
         };
     }
@@ -84,11 +94,12 @@ final class Routes {
         }
     }
 
-    private CompletableFuture<Response> administer(AdminCommand command) {
+    private CompletableFuture<Response> administer(Request request, AdminCommand command) {
         return node.broker()
                 .administer(List.of(command), CONTROLLER_TIMEOUT_MILLIS)
                 .thenApply(results -> {
                     AdminResult result = results.getFirst();
+request.pass().audit(command.toString(), result.isOk() ? "done" : result.message());
                     return switch (result.code()) {
                         case OK -> Response.text(Response.OK, "done");
                         case NOT_FOUND -> Response.text(ApiException.NOT_FOUND, result.message());
@@ -102,13 +113,14 @@ final class Routes {
                 });
     }
 
-    private Response acceptControllerLoss() {
+    private Response acceptControllerLoss(Request request) {
         NodeReport self = report();
         if (self.quorum() == null || self.mayVote()) {
             throw new ApiException(
                     ApiException.CONFLICT, "node " + self.id() + " is not a controller that waits to vote");
         }
         node.acceptControllerLoss();
+request.pass().audit("AcceptControllerLoss", "done");
         return Response.text(Response.OK, "done");
     }
 }

@@ -40,7 +40,7 @@ record Survey(
                 NodeInfo known = topology.node(id);
                 Duration patience = known == null || known.isRunning() ? PATIENCE : PATIENCE_WITH_THE_FENCED;
                 if (id != ownId) {
-                    askers.execute(() -> ask(id, new ApiClient(address, patience), reports));
+                    askers.execute(() -> ask(id, new ApiClient(address, patience, Access.ofNode(self.tls())), reports));
                 }
             });
             reports.put(ownId, NodeReport.of(self).join());

@@ -1,5 +1,7 @@
 package quire.node;
 
+import quire.security.Tls;
+
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -49,7 +51,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Engine engine;
     private volatile @Nullable Voter voter;
 
-    EngineHost(NodeConfig config, Fuse fuse) throws IOException {
+    EngineHost(NodeConfig config, @Nullable Tls tls, Fuse fuse) throws IOException {
         this.fuse = fuse;
         this.engineThread = fuse.guard(loop);
         this.readers = threads("reader", READER_THREADS);
@@ -65,7 +67,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                 storeThreads,
                 random);
         Member self = new Member(config.id(), random.nextLong(), store.diskId());
-        this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), config.controllers(), this);
+        this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), this);
         Settings settings = config.settings();
         var engineConfig = new EngineConfig(
                 self,

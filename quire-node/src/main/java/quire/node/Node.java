@@ -1,5 +1,8 @@
 package quire.node;
 
+import quire.kafka.quota.Accounts;
+import quire.security.Tls;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -38,7 +41,8 @@ public final class Node implements NodeView {
 
     private final NodeConfig config;
     private final Fuse fuse = new Fuse();
-    private final EngineHost host;
+    private final @Nullable Tls tls;
+private final EngineHost host;
     private final @Nullable Voter voter;
     private final Groups groups;
     private final KafkaServer kafka;
@@ -46,8 +50,9 @@ public final class Node implements NodeView {
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
-        this.host = new EngineHost(config, fuse);
-        this.voter = config.isController() ? new Voter(config, host.clusterId(), host, fuse) : null;
+        this.tls = config.securityFolder().isPresent() ? Tls.watch(config.securityFolder().get()) : null;
+this.host = new EngineHost(config, tls, fuse);
+        this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
         this.groups = Groups.start(host.broker());
         Settings settings = config.settings();
         KafkaConfig kafkaConfig = KafkaConfig.defaults(
@@ -59,7 +64,7 @@ public final class Node implements NodeView {
             kafkaConfig = kafkaConfig.withThreads(settings.get(Settings.CLIENT_THREADS));
         }
         // Registering comes last, since other nodes then send clients here.
-        this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers(), null);
+        this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers(), tls);
         this.http = HttpServer.start(config.bindHost(), config.address().httpPort(), this);
         host.start(voter);
     }
@@ -94,6 +99,9 @@ public final class Node implements NodeView {
             voter.quorum().close();
         }
         host.close();
+if (tls != null) {
+tls.close();
+}
         LOG.info("Node {} has stopped", config.id());
     }
 
@@ -141,6 +149,16 @@ public final class Node implements NodeView {
     }
 
     @Override
+public @Nullable Tls tls() {
+return tls;
+}
+
+@Override
+public Accounts accounts() {
+return kafka.accounts();
+}
+
+@Override
     public StoreStats storage() {
         return host.store().stats();
     }

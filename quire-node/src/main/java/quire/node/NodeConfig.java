@@ -1,5 +1,7 @@
 package quire.node;
 
+import java.util.Optional;
+
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -38,7 +40,8 @@ public record NodeConfig(
         require(
                 !settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()),
                 address.host() + " is not a loopback address, and nothing authenticates clients or nodes;"
-                        + " if the network is trusted, add --set auth=none");
+                        + " add --set auth=scram or, if the network is trusted, add --set auth=none");
+require(settings.get(Settings.AUTH).equals("scram") != settings.get(Settings.SECURITY_DIR).isEmpty(), "auth=scram and security.dir must be set together");
     }
 
     /** Reads {@code ID@HOST:PORT,...}. */
@@ -63,7 +66,11 @@ public record NodeConfig(
         return isLoopback(address.host()) ? address.host() : "0.0.0.0";
     }
 
-    public boolean isController() {
+    public Optional<Path> securityFolder() {
+return Optional.of(settings.get(Settings.SECURITY_DIR)).filter(folder -> !folder.isEmpty()).map(Path::of);
+}
+
+public boolean isController() {
         return controllers.containsKey(id);
     }
 

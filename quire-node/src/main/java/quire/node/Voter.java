@@ -1,5 +1,8 @@
 package quire.node;
 
+import org.jspecify.annotations.Nullable;
+import quire.security.Tls;
+
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +28,7 @@ final class Voter implements Quorum.Listener {
     private final CompletableFuture<Controller> controller = new CompletableFuture<>();
     private final RatisQuorum quorum;
 
-    Voter(NodeConfig config, long knownClusterId, Network network, Fuse fuse) throws IOException {
+    Voter(NodeConfig config, @Nullable Tls tls, long knownClusterId, Network network, Fuse fuse) throws IOException {
         guarded = fuse.guard(thread);
         var voters = config.controllers().entrySet().stream()
                 .map(voter -> new QuorumConfig.Voter(
@@ -36,7 +39,7 @@ final class Voter implements Quorum.Listener {
         var clusterId = knownClusterId == 0 ? OptionalLong.empty() : OptionalLong.of(knownClusterId);
         quorum = RatisQuorum.start(
                 new QuorumConfig(
-                        config.id(), config.data().resolve("controller"), config.bindHost(), voters, clusterId),
+                        config.id(), config.data().resolve("controller"), config.bindHost(), voters, clusterId, tls),
                 this,
                 fuse::blow);
         Settings settings = config.settings();

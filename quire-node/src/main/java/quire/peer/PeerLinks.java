@@ -1,5 +1,7 @@
 package quire.peer;
 
+import quire.security.Tls;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -54,13 +56,13 @@ public final class PeerLinks implements Network {
             EventLoop loop,
             Member self,
             Address address,
-            String bindHost,
+            String bindHost, @Nullable Tls tls,
             Map<Integer, Address> seeds,
             Receiver receiver) {
         this.loop = loop;
         this.self = self;
         this.address = address;
-        this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()));
+        this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()), tls);
         this.addresses = new HashMap<>(seeds);
         this.receiver = receiver;
     }

@@ -1,5 +1,9 @@
 package quire.peer;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import quire.security.Tls;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -37,8 +41,10 @@ public final class Sockets {
 
     private final EventLoop loop;
     private final InetSocketAddress bound;
+private final @Nullable Tls tls;
 
-    Sockets(EventLoop loop, InetSocketAddress bound) {
+    Sockets(EventLoop loop, InetSocketAddress bound, @Nullable Tls tls) {
+this.tls = tls;
         this.loop = loop;
         this.bound = bound;
     }
@@ -56,7 +62,7 @@ public final class Sockets {
                 .group(loop)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(handler))
+                .childHandler(initializer(handler, Tls::acceptNode))
                 .bind(bound)
                 .awaitUninterruptibly();
         if (!listening.isSuccess()) {
@@ -87,7 +93,7 @@ public final class Sockets {
                         // Or the source port, which may be another node's own, would stay unusable for it after
                         // closing.
                         .option(ChannelOption.SO_REUSEADDR, true)
-                        .handler(initializer(() -> handler))
+                        .handler(initializer(() -> handler, own -> own.dialNode(to.host(), to.peerPort())))
                         .connect(remote, local)
                         .addListener((ChannelFuture done) -> {
                             if (done.isSuccess()) {
@@ -102,7 +108,7 @@ public final class Sockets {
         return result;
     }
 
-    private static ChannelHandler initializer(Supplier<ChannelHandler> handler) {
+    private ChannelHandler initializer(Supplier<ChannelHandler> handler, Function<Tls, ChannelHandler> secure) {
         return new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
@@ -112,7 +118,10 @@ public final class Sockets {
                 if (Epoll.isAvailable()) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
                 }
-                channel.pipeline().addLast(handler.get());
+                if (tls != null) {
+channel.pipeline().addLast(secure.apply(tls));
+}
+channel.pipeline().addLast(handler.get());
             }
         };
     }

@@ -1,5 +1,8 @@
 package quire.quorum;
 
+import org.jspecify.annotations.Nullable;
+import quire.security.Tls;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -23,11 +26,13 @@ final class Links implements AutoCloseable {
     private record Link(Voter voter, Deque<Connection> idle) {}
 
     private final Map<Integer, Link> links;
+private final @Nullable Tls tls;
     // A socket's own timeout doesn't cover writing to a peer that has stopped reading.
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("quorum-deadlines").factory());
 
     Links(QuorumConfig config) {
+tls = config.tls();
         links = config.others().stream()
                 .collect(Collectors.toMap(Voter::id, voter -> new Link(voter, new ConcurrentLinkedDeque<>())));
         deadlines.setRemoveOnCancelPolicy(true);
@@ -84,11 +89,11 @@ final class Links implements AutoCloseable {
         }
     }
 
-    private static Connection connect(Voter voter) throws IOException {
+    private Connection connect(Voter voter) throws IOException {
         Socket socket = new Socket();
         try {
             socket.connect(new InetSocketAddress(voter.host(), voter.port()), CONNECT_TIMEOUT_MILLIS);
-            return new Connection(socket);
+            return new Connection(socket, tls == null ? socket : tls.betweenNodes(socket, voter.host()));
         } catch (IOException e) {
             socket.close();
             throw e;

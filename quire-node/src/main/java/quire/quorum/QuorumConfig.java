@@ -1,5 +1,8 @@
 package quire.quorum;
 
+import org.jspecify.annotations.Nullable;
+import quire.security.Tls;
+
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
@@ -8,9 +11,10 @@ import java.util.OptionalLong;
  * @param directory belongs to the quorum alone
  * @param voters all of them, this node included
  * @param knownClusterId the cluster that the rest of this node's disk belongs to, if any
+ * @param tls null to talk in the clear, and to anybody
  */
 public record QuorumConfig(
-        int nodeId, Path directory, String bindHost, List<Voter> voters, OptionalLong knownClusterId) {
+        int nodeId, Path directory, String bindHost, List<Voter> voters, OptionalLong knownClusterId, @Nullable Tls tls) {
     /** @param port the quorum's port, not the clients' */
     public record Voter(int id, String host, int port) {}
 

@@ -1,5 +1,10 @@
 package quire.quorum;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import quire.security.Tls;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -27,7 +32,13 @@ final class QuorumPort implements AutoCloseable {
     private final ServerSocket listener;
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
-    QuorumPort(String host, int port) throws IOException {
+    /** Those that have yet to send a frame, oldest first. They make way for newcomers, so can't keep voters out. */
+private final Queue<Connection> unproven = new ConcurrentLinkedQueue<>();
+
+private final @Nullable Tls tls;
+
+QuorumPort(String host, int port, @Nullable Tls tls) throws IOException {
+this.tls = tls;
         listener = new ServerSocket();
         try {
             listener.setReuseAddress(true);
@@ -53,14 +64,20 @@ final class QuorumPort implements AutoCloseable {
 
     private void admit(Socket socket, Handler handler) throws IOException {
         socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
-        Connection connection = new Connection(socket);
+        Connection connection = new Connection(socket, tls == null ? socket : tls.betweenNodes(socket, null));
+Connection displaced = connections.size() >= MAX_CONNECTIONS ? unproven.poll() : null;
+if (displaced != null) {
+connections.remove(displaced);
+displaced.close();
+}
         connections.add(connection);
         if (connections.size() > MAX_CONNECTIONS || listener.isClosed()) {
             connections.remove(connection);
             connection.close();
             return;
         }
-        Thread.ofPlatform().daemon().name("quorum-answer").start(() -> converse(connection, handler));
+        unproven.add(connection);
+Thread.ofPlatform().daemon().name("quorum-answer").start(() -> converse(connection, handler));
     }
 
     private void converse(Connection connection, Handler handler) {
@@ -68,13 +85,17 @@ final class QuorumPort implements AutoCloseable {
         try (connection) {
             while (true) {
                 Frame request = connection.receive();
-                caller = request.from();
+                if (caller < 0) {
+unproven.remove(connection);
+}
+caller = request.from();
                 connection.send(handler.answer(request));
             }
         } catch (IOException e) {
             LOG.debug("The connection from controller {} ended: {}", caller, e.toString());
             handler.hungUp(caller);
         } finally {
+unproven.remove(connection);
             connections.remove(connection);
         }
     }

@@ -1,0 +1,51 @@
+package quire.cli;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import quire.security.ClientLogin;
+import picocli.CommandLine.Command;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import quire.model.Login;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import quire.security.Secrets;
+import quire.model.Tenant;
+import quire.security.Verifier;
+
+@Command(name = "operator", description = "Manage the logins of operators, which are in a file on every node.", subcommands = OperatorCommand.Add.class)
+final class OperatorCommand {
+    @Command(
+            name = "add",
+            description = "Add a login to the file, or give it a new password, and print a client configuration for it. Deleting its line revokes it.",
+            footer = "%nExample:%n  quire operator add operator.ada --file /etc/quire/security/operators > ada.properties")
+    static final class Add implements Callable<Integer> {
+        @Parameters(paramLabel = "LOGIN", description = "operator, or operator.NAME.")
+        String login;
+
+        @Option(names = "--file", required = true, paramLabel = "FILE", description = "`operators`, in the security folder.")
+        Path file;
+
+        @Override
+        public Integer call() throws IOException {
+            if (!Login.isLegalName(login) || !Login.tenantOf(login).equals(Tenant.OPERATOR)) {
+                throw new CommandFailure(CommandFailure.MISUSED, "an operator's login is operator, or operator.NAME");
+            }
+            Path authorities = file.toAbsolutePath().resolveSibling(Secrets.AUTHORITIES);
+            System.out.print(LocalSecurity.lines(new ClientLogin(login, add(login, file), authorities).forJava()));
+            return 0;
+        }
+    }
+
+    /** Returns the new password. */
+    static String add(String login, Path file) throws IOException {
+        String password = Verifier.newPassword();
+        List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
+        lines.removeIf(line -> line.startsWith(login + ":"));
+        lines.add(login + ":" + Verifier.of(password).encode());
+        Secrets.writePrivately(file, String.join("\n", lines) + "\n");
+        return password;
+    }
+}

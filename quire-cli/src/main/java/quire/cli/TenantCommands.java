@@ -1,0 +1,188 @@
+package quire.cli;
+
+import java.io.BufferedReader;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quire.model.Quota;
+import quire.http.TenantClient;
+import quire.http.TenantReport;
+import quire.security.Verifier;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+@Command(
+        name = "tenant",
+        description = "Manage tenants, their logins and their quotas.",
+        subcommands = {TenantCommands.Create.class, TenantImportCommand.class, TenantCommands.ListAll.class, TenantCommands.Describe.class, TenantCommands.Rotate.class, TenantCommands.Revoke.class, TenantCommands.SetQuotas.class, TenantUsageCommand.class, TenantCommands.Delete.class})
+final class TenantCommands {
+    abstract static class Verb implements Callable<Integer> {
+        @Mixin
+        ClusterApi api;
+
+        @Mixin
+        Output output;
+
+        abstract void run(TenantClient tenants) throws IOException;
+
+        @Override
+        public Integer call() {
+            return api.call(node -> {
+                run(new TenantClient(node));
+                return 0;
+            });
+        }
+    }
+
+    /** Never an option's value, since anybody on the machine can read a process's arguments. */
+    static final class Password {
+        @Option(names = "--password-stdin", description = "Read the password from standard input, rather than make one.")
+        boolean given;
+
+        String get() throws IOException {
+            if (!given) {
+                return Verifier.newPassword();
+            }
+            return checked(Objects.toString(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine(), ""));
+        }
+
+        static String checked(String password) {
+            if (password.length() < 12 || password.length() > 256) {
+                throw new CommandFailure(CommandFailure.MISUSED, "a password must have from 12 to 256 characters");
+            }
+            return password;
+        }
+
+        void print(String login, String password, Output output) {
+            output.print(given ? Map.of("login", login) : Map.of("login", login, "password", password), () -> "Login:    " + login + (given ? "" : "\nPassword: " + password + "\nIt can't be shown again."));
+        }
+    }
+
+    @Command(name = "create", description = "Add a tenant, with a login of the same name.", footer = "%nExample:%n  quire tenant create acme")
+    static final class Create extends Verb {
+        @Parameters(paramLabel = "TENANT")
+        String name;
+
+        @Mixin
+        Password password;
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            String secret = password.get();
+            String refusal = tenants.create(List.of(new TenantReport.Wanted(name, Verifier.of(secret).encode()))).getFirst();
+            if (!refusal.isEmpty()) {
+                throw new CommandFailure(refusal);
+            }
+            password.print(name, secret, output);
+        }
+    }
+
+    @Command(name = "list", description = "List the tenants that have been created or given quotas.")
+    static final class ListAll extends Verb {
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            List<TenantReport> all = tenants.list();
+            output.print(all, () -> {
+                var table = new Table("TENANT", "TOPICS", "PARTITIONS", "LOGINS");
+                all.forEach(tenant -> table.row(tenant.name(), tenant.topics(), tenant.partitions(), tenant.logins()));
+                return table;
+            });
+        }
+    }
+
+    @Command(name = "describe", description = "Show a tenant's logins and quotas. For '*', the default quotas.")
+    static final class Describe extends Verb {
+        @Parameters(paramLabel = "TENANT")
+        String name;
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            print(tenants.describe(name), output);
+        }
+
+        static void print(TenantReport tenant, Output output) {
+            output.print(tenant, () -> {
+                var table = new Table("QUOTA", "LIMIT", "APPLIES");
+                for (Quota quota : Quota.values()) {
+                    table.row(quota.key(), Objects.toString(tenant.quotas().get(quota.key()), "unlimited"), quota == Quota.PARTITIONS ? "cluster" : "node");
+                }
+                return "Tenant:     %s\nLogins:     %s\nTopics:     %d\nPartitions: %d\n\n%s".formatted(tenant.name(), String.join(", ", tenant.logins()), tenant.topics(), tenant.partitions(), table);
+            });
+        }
+    }
+
+    @Command(
+            name = "rotate",
+            description = "Give a login a new password, which closes its connections; or add a login named TENANT.LABEL.",
+            footer = """
+
+                    Example, with no gap in service:
+                      quire tenant rotate acme.2027      # then move the clients to that login
+                      quire tenant revoke acme""")
+    static final class Rotate extends Verb {
+        @Parameters(paramLabel = "LOGIN")
+        String login;
+
+        @Mixin
+        Password password;
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            String secret = password.get();
+            tenants.putLogin(login, Verifier.of(secret));
+            password.print(login, secret, output);
+        }
+    }
+
+    @Command(name = "revoke", description = "Remove a login, and close its connections.")
+    static final class Revoke extends Verb {
+        @Parameters(paramLabel = "LOGIN")
+        String login;
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            tenants.revoke(login);
+            output.print(Map.of("revoked", login), () -> "Revoked " + login + ".");
+        }
+    }
+
+    @Command(
+            name = "quota",
+            description = "Change a tenant's quotas, at once. For '*', the defaults.",
+            footer = "%nExample:%n  quire tenant quota acme bytes-in=1000000 partitions=unlimited groups=default")
+    static final class SetQuotas extends Verb {
+        @Parameters(index = "0", paramLabel = "TENANT")
+        String name;
+
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "QUOTA=LIMIT", description = "bytes-in, bytes-out and requests (each a second), partitions, groups, connections, stored-bytes.")
+        Map<String, String> limits = new LinkedHashMap<>();
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            tenants.setQuotas(name, limits);
+            Describe.print(tenants.describe(name), output);
+        }
+    }
+
+    @Command(name = "delete", description = "Remove a tenant, and close its connections.")
+    static final class Delete extends Verb {
+        @Parameters(paramLabel = "TENANT")
+        String name;
+
+        @Option(names = "--with-topics", description = "Delete its topics too. Otherwise it must have none.")
+        boolean withTopics;
+
+        @Override
+        void run(TenantClient tenants) throws IOException {
+            tenants.delete(name, withTopics);
+            output.print(Map.of("deleted", name), () -> "Deleted tenant " + name + ".");
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package quire.cli;
+
+import java.util.concurrent.Callable;
+import java.util.Collections;
+import picocli.CommandLine.Command;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import java.nio.file.Path;
+import quire.http.TenantClient;
+import quire.http.TenantReport;
+import quire.security.Verifier;
+
+@Command(
+        name = "import",
+        description = "Create a tenant for each line, TENANT or TENANT,PASSWORD. Prints TENANT,PASSWORD for each password that it makes. Tenants that exist are reported, and left as they are.",
+        footer = "%nExample:%n  quire tenant import names.txt > passwords.csv")
+final class TenantImportCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FILE")
+    Path file;
+
+    @Mixin
+    ClusterApi api;
+
+    private record Row(String name, String password, boolean generated) {
+        static Row parse(String line) {
+            String[] fields = line.split(",", 2);
+            return fields.length == 1 ? new Row(line.strip(), Verifier.newPassword(), true) : new Row(fields[0].strip(), TenantCommands.Password.checked(fields[1]), false);
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        List<Row> rows = Files.readAllLines(file).stream().filter(line -> !line.isBlank()).map(Row::parse).toList();
+        int created = api.call(node -> {
+            int count = 0;
+            for (int from = 0; from < rows.size(); from += TenantClient.MOST_CREATED_AT_ONCE) {
+                count += create(rows.subList(from, Math.min(rows.size(), from + TenantClient.MOST_CREATED_AT_ONCE)), new TenantClient(node));
+            }
+            return count;
+        });
+        System.err.println("Created " + created + " of " + rows.size() + " tenants.");
+        return created == rows.size() ? 0 : CommandFailure.FAILED;
+    }
+
+    private static int create(List<Row> rows, TenantClient tenants) throws IOException {
+        List<String> refusals = tenants.create(rows.parallelStream().map(row -> new TenantReport.Wanted(row.name, Verifier.of(row.password).encode())).toList());
+        for (int i = 0; i < rows.size(); i++) {
+            Row row = rows.get(i);
+            if (!refusals.get(i).isEmpty()) {
+                System.err.println(row.name + ": " + refusals.get(i));
+            } else if (row.generated) {
+                System.out.println(row.name + "," + row.password);
+            }
+        }
+        return Collections.frequency(refusals, "");
+    }
+}

@@ -1,0 +1,56 @@
+package quire.http;
+
+import quire.model.Address;
+import java.util.Base64;
+import quire.security.ClientLogin;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.net.HttpURLConnection;
+import javax.net.ssl.HttpsURLConnection;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import quire.security.Pem;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import quire.security.Tls;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * How a caller reaches HTTP ports.
+ *
+ * @param sockets null for plain HTTP
+ * @param login null for a node, whose certificate is enough, and for health checks
+ */
+public record Access(@Nullable SSLSocketFactory sockets, @Nullable ClientLogin login) {
+    public static final Access OPEN = new Access(null, null);
+
+    static Access ofNode(@Nullable Tls tls) {
+        return tls == null ? OPEN : new Access(tls.nodeSockets(), null);
+    }
+
+    /** @param authorities a PEM file; null to trust what the JDK does */
+    public static Access overTls(@Nullable Path authorities, @Nullable ClientLogin login) throws IOException {
+        try {
+            SSLContext context = authorities == null ? SSLContext.getDefault() : Pem.trusting(Files.readString(authorities));
+            return new Access(context.getSocketFactory(), login);
+        } catch (GeneralSecurityException e) {
+            throw new IOException("can't read certificates from " + authorities + ": " + e.getMessage(), e);
+        }
+    }
+
+    public String urlOf(Address node) {
+        boolean bareIpv6 = node.host().contains(":") && !node.host().startsWith("[");
+        return (sockets == null ? "http://" : "https://") + (bareIpv6 ? "[" + node.host() + "]" : node.host()) + ":" + node.httpPort() + "/";
+    }
+
+    void apply(HttpURLConnection connection) {
+        if (connection instanceof HttpsURLConnection secured) {
+            secured.setSSLSocketFactory(sockets);
+            if (login != null) {
+                String pair = login.name() + ":" + login.password();
+                secured.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
+            }
+        }
+    }
+}

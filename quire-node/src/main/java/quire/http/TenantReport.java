@@ -1,0 +1,45 @@
+package quire.http;
+
+import quire.model.Catalog;
+import java.util.List;
+import quire.model.Login;
+import org.jspecify.annotations.Nullable;
+import quire.model.Quota;
+import java.util.SortedMap;
+import quire.model.Tenant;
+import quire.model.Topic;
+import java.util.TreeMap;
+import quire.kafka.quota.Usage;
+
+/**
+ * A tenant, as {@code /api/tenant} and {@code /api/tenants} show it.
+ *
+ * @param quotas those in force, by key; an unlimited one is left out
+ */
+public record TenantReport(String name, List<String> logins, int topics, long partitions, SortedMap<String, Long> quotas) {
+    /** What {@code POST /api/tenants} takes a list of. The verifier is for the login of that name, if there is to be one. */
+    public record Wanted(String name, @Nullable String verifier) {}
+
+    /**
+     * {@code /api/usage}: one node's share.
+     *
+     * @param sinceMillis when the node started. Its totals begin again from zero whenever this changes.
+     */
+    public record NodeUsage(int node, long sinceMillis, List<Usage> tenants) {}
+
+    static TenantReport of(String name, Catalog catalog) {
+        Tenant row = catalog.tenants().named(name);
+        List<Topic> topics = catalog.topicsOf(name);
+        if (row == null && topics.isEmpty() && !name.equals(Tenant.DEFAULTS)) {
+            throw new ApiException(ApiException.NOT_FOUND, "there is no tenant " + name);
+        }
+        var quotas = new TreeMap<String, Long>();
+        for (Quota quota : Quota.values()) {
+            boolean builtIn = name.equals(Tenant.DEFAULTS) && (row == null || !row.quotas().containsKey(quota));
+            quotas.put(quota.key(), builtIn ? quota.builtIn() : catalog.tenants().limit(name, quota));
+        }
+        quotas.values().removeIf(limit -> limit == Quota.UNLIMITED);
+        List<String> logins = row == null ? List.of() : row.logins().stream().map(Login::name).sorted().toList();
+        return new TenantReport(name, logins, topics.size(), topics.stream().mapToLong(Topic::partitionCount).sum(), quotas);
+    }
+}

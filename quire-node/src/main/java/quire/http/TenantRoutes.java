@@ -1,0 +1,105 @@
+package quire.http;
+
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Catalog;
+import java.util.HashMap;
+import java.util.List;
+import quire.model.Login;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.Objects;
+import quire.model.Quota;
+import java.util.stream.Stream;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.kafka.quota.Usage;
+import quire.security.Verifier;
+
+/** The URLs about tenants. Passwords never come this way, only their verifiers. Calls block. */
+record TenantRoutes(NodeView node) {
+    private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
+
+    Response list() {
+        Catalog catalog = syncedCatalog();
+        return Response.json(catalog.tenants().all().stream().map(Tenant::name).filter(name -> !name.equals(Tenant.DEFAULTS)).sorted().map(name -> TenantReport.of(name, catalog)).toList());
+    }
+
+    Response describe(Request request) {
+        return Response.json(TenantReport.of(request.text("name"), syncedCatalog()));
+    }
+
+    Response usage(Request request) {
+        List<Usage> usage = request.has("tenant") ? List.of(node.accounts().usage(request.text("tenant"))) : node.accounts().usage();
+        return Response.json(new TenantReport.NodeUsage(node.broker().nodeId(), ManagementFactory.getRuntimeMXBean().getStartTime(), usage));
+    }
+
+    /** Answers with why each tenant wasn't created, or an empty string if it was. */
+    Response create(Request request) {
+        List<AdminCommand> commands = Stream.of(request.json(TenantReport.Wanted[].class))
+                .<AdminCommand>map(wanted -> {
+                    List<Login> logins = wanted.verifier() == null ? List.of() : List.of(login(wanted));
+                    return new TenantCommand.Create(new Tenant(nameOf(wanted), logins, Map.of()));
+                })
+                .toList();
+        List<String> refusals = node.broker().administer(commands, CONTROLLER_TIMEOUT_MILLIS).join().stream().map(AdminResult::message).toList();
+        for (int i = 0; i < commands.size(); i++) {
+            request.pass().audit(commands.get(i).toString(), refusals.get(i).isEmpty() ? "done" : refusals.get(i));
+        }
+        return Response.json(refusals);
+    }
+
+    static AdminCommand putLogin(Request request) {
+        return new TenantCommand.PutLogin(login(request.json(TenantReport.Wanted.class)));
+    }
+
+    /** The controller can't tell a misspelt login from a repeated request, and would call both a success. */
+    AdminCommand revoke(Request request) {
+        String name = request.text("name");
+        if (syncedCatalog().tenants().login(name) == null) {
+            throw new ApiException(ApiException.NOT_FOUND, "there is no login " + name);
+        }
+        return new TenantCommand.Revoke(name);
+    }
+
+    AdminCommand delete(Request request) {
+        return new TenantCommand.Delete(TenantReport.of(request.text("name"), syncedCatalog()).name(), request.has("with-topics"));
+    }
+
+    static AdminCommand setQuotas(Request request) {
+        Map<Quota, Long> limits = new HashMap<>();
+        for (String key : request.parameters().keySet()) {
+            if (!key.equals("tenant")) {
+                Quota quota = Quota.withKey(key).orElseThrow(() -> new ApiException(ApiException.BAD_REQUEST, "there is no quota " + key + "; there are " + Stream.of(Quota.values()).map(Quota::key).toList()));
+                limits.put(quota, limit(key, request.text(key)));
+            }
+        }
+        return new TenantCommand.SetQuotas(request.text("tenant"), limits);
+    }
+
+    private static long limit(String key, String text) {
+        if (!text.matches("default|unlimited|\\d{1,18}")) {
+            throw new ApiException(ApiException.BAD_REQUEST, key + " must be a whole number, unlimited or default");
+        }
+        return text.equals("default") ? -1 : text.equals("unlimited") ? Quota.UNLIMITED : Long.parseLong(text);
+    }
+
+    private static Login login(TenantReport.Wanted wanted) {
+        try {
+            return new Login(nameOf(wanted), Verifier.decode(Objects.toString(wanted.verifier(), "")).encode());
+        } catch (IllegalArgumentException _) {
+            throw new ApiException(ApiException.BAD_REQUEST, "the verifier of " + wanted.name() + " is malformed");
+        }
+    }
+
+    private static String nameOf(TenantReport.Wanted wanted) {
+        return Objects.toString(wanted.name(), "");
+    }
+
+    private Catalog syncedCatalog() {
+        if (!node.broker().sync().join()) {
+            throw new ApiException(ApiException.UNAVAILABLE, "no controller answered; see `quire status`");
+        }
+        return node.broker().cluster().catalog();
+    }
+}
