@@ -8,6 +8,7 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import javax.net.SocketFactory;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -25,8 +26,12 @@ final class RawClient implements AutoCloseable {
     private int correlationId;
 
     RawClient(int port) {
-        try {
-            socket = new Socket("127.0.0.1", port);
+this(port, SocketFactory.getDefault());
+}
+
+RawClient(int port, SocketFactory sockets) {
+try {
+socket = sockets.createSocket("127.0.0.1", port);
             socket.setTcpNoDelay(true);
             socket.setSoTimeout((int) TestServer.PATIENCE.toMillis());
         } catch (IOException e) {

@@ -26,7 +26,7 @@ class OutboundTest {
         Stamps second = new Stamps(new Random(1)::nextLong);
         candidate.stamps().saw(2, second.own());
         try (QuorumPort port =
-                        new QuorumPort("127.0.0.1", config.others().getFirst().port());
+                        new QuorumPort("127.0.0.1", config.others().getFirst().port(), null);
                 Links links = new Links(config)) {
             port.serve(grantingEveryVote(second));
             Outbound outbound = new Outbound(config, links, candidate);

@@ -77,7 +77,7 @@ final class Voters implements AutoCloseable {
                 .mapToObj(other -> new QuorumConfig.Voter(
                         other, "127.0.0.1", other == id || switchboard == null ? ports[other - 1] : switchboard.port()))
                 .toList();
-        return new QuorumConfig(id, disk(id), "127.0.0.1", voters, knownClusterId);
+        return new QuorumConfig(id, disk(id), "127.0.0.1", voters, knownClusterId, null);
     }
 
     void start(int... ids) throws IOException {

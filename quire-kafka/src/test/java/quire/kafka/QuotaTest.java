@@ -1,0 +1,118 @@
+package quire.kafka;
+
+import org.junit.jupiter.api.AfterEach;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import quire.model.Change;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.message.FetchResponseData;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.ProduceResponseData;
+import quire.model.Quota;
+import quire.model.Tenant;
+import org.junit.jupiter.api.Test;
+import quire.model.Topic;
+import java.io.UncheckedIOException;
+import quire.kafka.quota.Usage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class QuotaTest {
+    private static final String KILOBYTES_100 = "x".repeat(100_000);
+
+    private final SecureServer node = new SecureServer();
+    private final Topic orders = node.broker.createTopic("acme.orders", 1);
+    private final RawClient acme = node.connectAs("acme");
+
+    QuotaTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        acme.close();
+        node.close();
+    }
+
+    private ProduceResponseData write(RawClient client, String topic) {
+        Requests.send(client, topic, 0, Requests.batch(KILOBYTES_100));
+        return client.receive(ProduceResponseData.class);
+    }
+
+    private Usage usage() {
+        return node.server.accounts().usage("acme");
+    }
+
+    @Test
+    void aWriterInDebtIsToldSoAndLeftUnreadOnEveryConnectionUntilItsQuotaIsRaised() {
+        node.broker.createTopic("mallory.loot", 1);
+        node.setQuotas("acme", Map.of(Quota.BYTES_IN, 100L));
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isGreaterThan(900_000);
+
+        try (RawClient second = node.connectAs("acme"); RawClient neighbour = node.connectAs("mallory")) {
+            Requests.send(second, "acme.orders", 0, Requests.batch("waits"));
+            assertThat(write(neighbour, "mallory.loot").throttleTimeMs()).isZero();
+            assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class))).hasSize(1);
+
+            node.setQuotas("acme", Map.of());
+            assertThat(Requests.outcome(second)).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void readsAndRequestsRunUpDebtsOfTheirOwnAndAllIsCounted() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 100L));
+        write(acme, "acme.orders");
+        assertThat(acme.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs()).isGreaterThan(900_000);
+        assertThat(usage().bytesIn()).isGreaterThan(100_000).isEqualTo(usage().bytesOut()).isEqualTo(usage().storedBytes());
+        assertThat(usage().requests()).isEqualTo(2);
+
+        node.setQuotas("acme", Map.of(Quota.REQUESTS, 1L));
+        TestServer.await("a reply tells of throttling", () -> acme.call(new DescribeClusterRequestData(), DescribeClusterResponseData.class).throttleTimeMs() > 0);
+    }
+
+    @Test
+    void aFullTenantWritesAgainOnceItHasDeletedSomething() {
+        node.setQuotas("acme", Map.of(Quota.STORED_BYTES, 150_000L));
+        assertThat(SecureServer.errorsIn(write(acme, "acme.orders"))).isEmpty();
+        assertThat(SecureServer.errorsIn(write(acme, "acme.orders"))).containsExactly(Errors.POLICY_VIOLATION);
+
+        acme.call(Trespasses.request(ApiKeys.DELETE_RECORDS, Trespasses.Target.of(orders, ""), 2), ApiMessage.class);
+        TestServer.await("there is room", () -> SecureServer.errorsIn(write(acme, "acme.orders")).isEmpty());
+    }
+
+    @Test
+    void aConnectionTooManyIsClosedUntilAnotherLeaves() {
+        node.setQuotas("acme", Map.of(Quota.CONNECTIONS, 1L));
+        assertThatThrownBy(() -> node.connectAs("acme")).isInstanceOf(UncheckedIOException.class);
+
+        acme.close();
+        TestServer.await("the first has left", () -> usage().connections() == 0);
+        node.connectAs("acme").close();
+    }
+
+    @Test
+    void aGroupTooManyIsRefusedButTheOthersCarryOn() {
+        assertThat(SecureServer.commit(acme, "acme.first", orders)).isEmpty();
+        node.setQuotas("acme", Map.of(Quota.GROUPS, 2L));
+
+        assertThat(SecureServer.commit(acme, "acme.second", orders)).isEmpty();
+        assertThat(SecureServer.commit(acme, "acme.third", orders)).containsExactly(Errors.GROUP_AUTHORIZATION_FAILED);
+        assertThat(SecureServer.commit(acme, "acme.first", orders)).isEmpty();
+    }
+
+    @Test
+    void withAuthenticationOffNothingIsLimitedUntilAQuotaIsSetAndThenItFollowsTheTopic() {
+        try (TestServer open = new TestServer(); RawClient client = new RawClient(open.port)) {
+            open.broker.createTopic("acme.orders", 1);
+            open.broker.createTopic("other.orders", 1);
+            assertThat(write(client, "acme.orders").throttleTimeMs()).isZero();
+
+            open.broker.change(new Change.PutTenant(new Tenant("acme", List.of(), Map.of(Quota.BYTES_IN, 100L))));
+            assertThat(write(client, "other.orders").throttleTimeMs()).isZero();
+            assertThat(write(client, "acme.orders").throttleTimeMs()).isGreaterThan(900_000);
+        }
+    }
+}

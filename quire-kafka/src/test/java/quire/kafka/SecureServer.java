@@ -1,0 +1,129 @@
+package quire.kafka;
+
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import quire.model.Change;
+import quire.security.ClientLogin;
+import java.util.stream.Collectors;
+import quire.security.DevelopmentSecrets;
+import org.apache.kafka.common.protocol.Errors;
+import java.io.File;
+import java.nio.file.Files;
+import quire.groups.Groups;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.List;
+import quire.model.Login;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import quire.model.Quota;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import quire.security.Secrets;
+import java.util.Set;
+import java.util.stream.Stream;
+import quire.model.Tenant;
+import quire.security.Tls;
+import quire.model.Topic;
+import java.io.UncheckedIOException;
+import org.apache.kafka.common.Uuid;
+import quire.security.Verifier;
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** The real front end and groups behind TLS, with the tenants acme and mallory, before an {@link InMemoryBroker}. */
+final class SecureServer implements AutoCloseable {
+    static final String PASSWORD = "correct horse battery";
+    private static final String VERIFIER = Verifier.of(PASSWORD).encode();
+    private static final Path FOLDER = makeFolder();
+
+    final int port = TestServer.freePort();
+    final InMemoryBroker broker = new InMemoryBroker(port);
+    final KafkaServer server;
+    private final Groups groups = Groups.start(broker);
+    private final Tls tls;
+
+    SecureServer() throws IOException {
+        tls = Tls.watch(FOLDER);
+        server = KafkaServer.start(KafkaConfig.defaults("127.0.0.1", port).withThreads(1).withTopicDefaults(true, 1), broker, () -> new QuorumView(1, 4, 17, Map.of(1, 17L)), groups.handlers(), tls);
+        setQuotas("acme", Map.of());
+        setQuotas("mallory", Map.of());
+    }
+
+    private static Path makeFolder() {
+        try {
+            Path folder = Files.createTempDirectory("quire-security");
+            folder.toFile().deleteOnExit();
+            DevelopmentSecrets.makeCertificates(folder);
+            Files.writeString(folder.resolve(Secrets.OPERATORS), "operator:" + VERIFIER);
+            Stream.of(folder.toFile().listFiles()).forEach(File::deleteOnExit);
+            return folder;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void setQuotas(String tenant, Map<Quota, Long> quotas) {
+        broker.change(new Change.PutTenant(new Tenant(tenant, List.of(new Login(tenant, VERIFIER)), quotas)));
+    }
+
+    /** A client that hasn't logged in. */
+    RawClient connect() {
+        return new RawClient(port, tls.nodeSockets());
+    }
+
+    RawClient connectAs(String login) {
+        RawClient client = connect();
+        assertThat(logIn(client, login, PASSWORD)).isEqualTo(Errors.NONE);
+        return client;
+    }
+
+    static Errors logIn(RawClient client, String login, String password) {
+        choose(client, "PLAIN");
+        return Errors.forCode(say(client, "\0" + login + "\0" + password).errorCode());
+    }
+
+    static void choose(RawClient client, String mechanism) {
+        client.call(new SaslHandshakeRequestData().setMechanism(mechanism), SaslHandshakeResponseData.class);
+    }
+
+    static SaslAuthenticateResponseData say(RawClient client, String message) {
+        return client.call(new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)), SaslAuthenticateResponseData.class);
+    }
+
+    /** Every error in the reply, wherever it is. */
+    static Set<Errors> errorsIn(ApiMessage response) {
+        return Pattern.compile("rrorCode=(-?\\d+)").matcher(response.toString()).results().map(code -> Errors.forCode(Short.parseShort(code.group(1)))).filter(error -> error != Errors.NONE).collect(Collectors.toSet());
+    }
+
+    /** Asks until the group's shard has loaded. */
+    static Set<Errors> commit(RawClient client, String group, Topic topic) {
+        client.call(Trespasses.request(ApiKeys.FIND_COORDINATOR, new Trespasses.Target("", Uuid.ZERO_UUID, group), 4), ApiMessage.class);
+        var errors = new HashSet<Errors>();
+        TestServer.await("the group has a coordinator", () -> {
+            errors.clear();
+            errors.addAll(errorsIn(client.call(Trespasses.request(ApiKeys.OFFSET_COMMIT, Trespasses.Target.of(topic, group), 10), ApiMessage.class)));
+            return errors.stream().noneMatch(error -> error.exception() instanceof RetriableException);
+        });
+        return errors;
+    }
+
+    Map<String, Object> clientSettings(String login) {
+        Map<String, Object> settings = new HashMap<>(new ClientLogin(login, PASSWORD, FOLDER.resolve(Secrets.AUTHORITIES)).forJava());
+        settings.put("bootstrap.servers", "127.0.0.1:" + port);
+        return settings;
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        groups.close();
+        tls.close();
+        broker.close();
+    }
+}
