@@ -47,7 +47,7 @@ final class FetchLink {
     FetchLink(WireClient client, int node) {
         this.client = client;
         this.node = node;
-        connection = client.router.connect(node);
+        connection = client.router.connect(node, client.identity);
     }
 
     void add(WirePartition partition) {
@@ -81,7 +81,7 @@ final class FetchLink {
             return;
         }
         if (connection.isClosed()) {
-            connection = client.router.connect(node);
+            connection = client.router.connect(node, client.identity);
         }
         if (withoutOffset.isEmpty()) {
             client.meter.tally().of(client.kind).fetchRequests++;

@@ -39,7 +39,7 @@ final class ProduceLink {
         hot = client.kind == Kind.HOT;
         maxBatchMessages = Math.max(
                 1, hot ? client.workload.batchBytes / client.workload.messageBytes : client.workload.evenBatch);
-        connection = client.router.connect(node);
+        connection = client.router.connect(node, client.identity);
     }
 
     void enqueue(WirePartition partition) {
@@ -62,7 +62,7 @@ final class ProduceLink {
                 if (connection.inFlight() > 0) {
                     return; // Their failures are about to be reported, and will bring us back here.
                 }
-                connection = client.router.connect(node);
+                connection = client.router.connect(node, client.identity);
             }
             List<Sent> batches = take();
             if (!batches.isEmpty()) {

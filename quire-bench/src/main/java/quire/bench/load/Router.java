@@ -1,5 +1,7 @@
 package quire.bench.load;
 
+import quire.bench.wire.Identity;
+
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -86,8 +88,8 @@ final class Router {
         return partition;
     }
 
-    Connection connect(int node) {
-        return new Connection(loop, Objects.requireNonNull(nodes.get(node)), workload.requestTimeout, meter::abort);
+    Connection connect(int node, @Nullable Identity identity) {
+        return new Connection(loop, Objects.requireNonNull(nodes.get(node)), identity, workload.requestTimeout, meter::abort);
     }
 
     void learn(int node, String host, int port) {
@@ -131,7 +133,7 @@ final class Router {
         List<Integer> ids = List.copyOf(nodes.keySet());
         int node = ids.get(turn++ % ids.size());
         Connection connection =
-                lookupConnections.compute(node, (_, old) -> old == null || old.isClosed() ? connect(node) : old);
+                lookupConnections.compute(node, (_, old) -> old == null || old.isClosed() ? connect(node, workload.credentials().shared()) : old);
         if (connection.inFlight() > 0) {
             return;
         }

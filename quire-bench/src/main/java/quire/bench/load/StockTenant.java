@@ -34,13 +34,14 @@ final class StockTenant implements AutoCloseable {
         this.loop = loop;
         this.meter = meter;
         ids.forEach(id -> partitions.add(new StockPartition(id, partitions.size())));
-        Map<String, Object> common = Map.of(
+        Map<String, Object> common = new HashMap<>(workload.credentials().stockSettings());
+common.putAll(Map.of(
                 "bootstrap.servers",
                 workload.bootstrap,
                 "request.timeout.ms",
                 (int) workload.requestTimeout.toMillis(),
                 "retry.backoff.ms",
-                workload.retryBackoff.toMillis());
+                workload.retryBackoff.toMillis()));
         Map<String, Object> producing = new HashMap<>(common);
         producing.putAll(Map.of(
                 "linger.ms", 0, "delivery.timeout.ms", Integer.MAX_VALUE, "metadata.max.idle.ms", Integer.MAX_VALUE));

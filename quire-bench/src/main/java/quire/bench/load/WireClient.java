@@ -1,5 +1,8 @@
 package quire.bench.load;
 
+import quire.bench.wire.Identity;
+import org.jspecify.annotations.Nullable;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +12,7 @@ import java.util.Map;
 final class WireClient {
     final Kind kind;
     final long producerId;
+final @Nullable Identity identity;
     final Workload workload;
     final Router router;
     final Meter meter;
@@ -16,8 +20,9 @@ final class WireClient {
     private final Map<Integer, FetchLink> fetchLinks = new HashMap<>();
     private final List<ProduceLink> lingering = new ArrayList<>();
 
-    WireClient(Kind kind, long producerId, Workload workload, Router router, Meter meter) {
+    WireClient(Kind kind, long producerId, @Nullable Identity identity, Workload workload, Router router, Meter meter) {
         this.kind = kind;
+this.identity = identity;
         this.producerId = producerId;
         this.workload = workload;
         this.router = router;

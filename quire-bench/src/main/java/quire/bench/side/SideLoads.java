@@ -27,7 +27,7 @@ public final class SideLoads implements AutoCloseable {
         this.patience = patience;
         network = new Network("bench-side", workload.threads);
         cluster = new Cluster(
-                new Caller(network.nextLoop(), workload.requestTimeout), workload.bootstrapAddresses(), patience);
+                new Caller(network.nextLoop(), workload.credentials().shared(), workload.requestTimeout), workload.bootstrapAddresses(), patience);
         payloads = new Payloads(workload.seed, 0, workload.messageBytes);
     }
 
@@ -67,7 +67,7 @@ public final class SideLoads implements AutoCloseable {
 
     /** A client with connections of its own. */
     Caller newCaller() {
-        return new Caller(network.nextLoop(), workload.requestTimeout);
+        return new Caller(network.nextLoop(), workload.credentials().shared(), workload.requestTimeout);
     }
 
     @Override

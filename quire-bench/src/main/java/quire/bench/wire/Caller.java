@@ -1,5 +1,7 @@
 package quire.bench.wire;
 
+import org.jspecify.annotations.Nullable;
+
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -17,10 +19,12 @@ import org.apache.kafka.common.protocol.ApiMessage;
  */
 public final class Caller implements AutoCloseable {
     private final EventLoop loop;
-    private final Duration timeout;
+    private final @Nullable Identity identity;
+private final Duration timeout;
     private final Map<InetSocketAddress, Connection> connections = new HashMap<>();
 
-    public Caller(EventLoop loop, Duration timeout) {
+    public Caller(EventLoop loop, @Nullable Identity identity, Duration timeout) {
+this.identity = identity;
         this.loop = loop;
         this.timeout = timeout;
     }
@@ -51,7 +55,7 @@ public final class Caller implements AutoCloseable {
         Connection connection = connections.get(broker);
         if (connection == null || connection.isClosed()) {
             connection = new Connection(
-                    loop, broker, timeout, bug -> System.err.println("bad response from " + broker + ": " + bug));
+                    loop, broker, identity, timeout, bug -> System.err.println("bad response from " + broker + ": " + bug));
             connections.put(broker, connection);
         }
         return connection;

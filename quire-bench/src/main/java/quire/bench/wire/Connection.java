@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -60,44 +61,87 @@ public final class Connection {
         }
     }
 
-    private final EventLoop loop;
+    /** A request that waits for the connection, and for its login. */
+private record Held(Waiting<?> waiting, ByteBuf frame) {}
+
+private final EventLoop loop;
     private final long timeoutNanos;
     private final Consumer<Throwable> onBug;
     private final Channel channel;
     private final ArrayDeque<Waiting<?>> waiting = new ArrayDeque<>(8);
-    private final List<ByteBuf> heldUntilConnected = new ArrayList<>();
+    private final ArrayDeque<Held> held = new ArrayDeque<>(2);
+private final @Nullable Identity identity;
+
+/** Completes when the connection is ready for requests, or has failed. */
+private final Promise<Boolean> settled;
+
     private int nextCorrelationId;
     private boolean connected;
     private boolean closed;
     private boolean watchingTimeout;
 
-    /** @param onBug told of a response that can't be parsed, or that its receiver threw at */
-    public Connection(EventLoop loop, InetSocketAddress broker, Duration timeout, Consumer<Throwable> onBug) {
+    /**
+ * @param identity null for a cluster without security
+ * @param onBug told of a response that can't be parsed, or that its receiver threw at */
+    public Connection(EventLoop loop, InetSocketAddress broker, @Nullable Identity identity, Duration timeout, Consumer<Throwable> onBug) {
         this.loop = loop;
         this.timeoutNanos = timeout.toNanos();
         this.onBug = onBug;
-        ChannelFuture connecting = new Bootstrap()
+this.identity = identity;
+settled = loop.newPromise();
+ChannelFuture registering = new Bootstrap()
                 .group(loop)
                 .channel(Network.channelType())
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
                 .handler(new Frames())
-                .connect(broker);
-        channel = connecting.channel();
-        connecting.addListener(outcome -> {
-            if (!outcome.isSuccess()) {
-                close();
-            }
-        });
-    }
+                .register();
+channel = registering.channel();
+registering.addListener(outcome -> {
+if (!outcome.isSuccess()) {
+close();
+} else if (identity == null) {
+connect(broker);
+} else {
+identity.turns().await(() -> connect(broker));
+}
+});
+}
+
+private Promise<Boolean> connect(InetSocketAddress broker) {
+if (!closed) {
+if (identity != null) {
+channel.pipeline().addFirst(identity.secure(channel, broker));
+}
+channel.connect(broker).addListener(outcome -> {
+if (!outcome.isSuccess()) {
+close();
+}
+});
+}
+return settled;
+}
+
+private void sendHeld() {
+connected = true;
+settled.trySuccess(true);
+while (!held.isEmpty()) {
+write(held.remove());
+}
+}
+
+private void write(Held request) {
+waiting.add(request.waiting);
+channel.writeAndFlush(request.frame, channel.voidPromise());
+}
 
     public boolean isClosed() {
         return closed;
     }
 
     public int inFlight() {
-        return waiting.size();
+        return waiting.size() + held.size();
     }
 
     /** Sends a request. {@code response} is an empty message of the answering type, to be filled in. */
@@ -124,18 +168,22 @@ public final class Connection {
         ByteBuf frame = PooledByteBufAllocator.DEFAULT.directBuffer(capacity);
         ByteBuffer out = frame.nioBuffer(0, capacity).slice();
         out.putInt(0).putShort(api.id).putShort(Versions.of(api)).putInt(nextCorrelationId);
-        out.putShort((short) CLIENT_ID_BYTES.length).put(CLIENT_ID_BYTES).put((byte) 0);
+        out.putShort((short) CLIENT_ID_BYTES.length).put(CLIENT_ID_BYTES);
+boolean isLogin = api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE;
+if (!isLogin) {
+out.put((byte) 0); // No tagged fields.
+}
         body.accept(out);
         out.putInt(0, out.position() - Integer.BYTES);
         frame.writerIndex(out.position());
 
-        waiting.add(new Waiting<>(nextCorrelationId++, System.nanoTime(), response, reply));
-        watchTimeout();
-        if (connected) {
-            channel.writeAndFlush(frame, channel.voidPromise());
-        } else {
-            heldUntilConnected.add(frame);
-        }
+        var request = new Held(new Waiting<>(nextCorrelationId++, System.nanoTime(), response, reply), frame);
+if (connected || isLogin) {
+write(request);
+} else {
+held.add(request);
+}
+watchTimeout();
     }
 
     public void close() {
@@ -143,14 +191,17 @@ public final class Connection {
             return;
         }
         closed = true;
-        heldUntilConnected.forEach(ByteBuf::release);
-        heldUntilConnected.clear();
+        for (Held request; (request = held.poll()) != null; ) {
+request.frame.release();
+waiting.add(request.waiting);
+}
         if (!loop.isShuttingDown()) {
             loop.execute(this::failWaiting);
         }
     }
 
     private void failWaiting() {
+settled.trySuccess(false);
         if (channel.isRegistered()) {
             channel.close();
         }
@@ -161,7 +212,7 @@ public final class Connection {
 
     /** One timer for the oldest request, rather than one for each. */
     private void watchTimeout() {
-        Waiting<?> oldest = waiting.peek();
+        Waiting<?> oldest = held.isEmpty() ? waiting.peek() : held.element().waiting;
         if (watchingTimeout || oldest == null || closed) {
             return;
         }
@@ -183,10 +234,11 @@ public final class Connection {
     private final class Frames extends ByteToMessageDecoder {
         @Override
         public void channelActive(ChannelHandlerContext context) {
-            connected = true;
-            heldUntilConnected.forEach(frame -> context.write(frame, context.voidPromise()));
-            heldUntilConnected.clear();
-            context.flush();
+            if (identity == null) {
+sendHeld();
+} else {
+new ScramLogin(identity, Connection.this).start(Connection.this::sendHeld);
+}
         }
 
         @Override

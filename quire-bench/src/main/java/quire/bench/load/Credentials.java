@@ -1,0 +1,78 @@
+package quire.bench.load;
+
+import quire.bench.wire.BenchException;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.io.IOException;
+import quire.bench.wire.Identity;
+import java.util.List;
+import quire.bench.wire.LoginTurns;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import java.util.Properties;
+import java.io.Reader;
+
+import io.netty.handler.ssl.SslContextBuilder;
+
+/** The logins of a run against a secure cluster. Without {@code --client-config} it has none. */
+public final class Credentials {
+    private static final Pattern FIELD = Pattern.compile("(username|password)=\"([^\"]*)\"");
+
+    private final Map<String, Object> stockSettings = new HashMap<>();
+    private final Map<String, String> passwordsByTenant = new HashMap<>();
+    private @Nullable Identity shared;
+
+    Credentials(@Nullable Path clientConfig, @Nullable Path tenantPasswords) {
+        try {
+            if (clientConfig != null) {
+                readClientConfig(clientConfig);
+            }
+            for (String line : tenantPasswords == null ? List.<String>of() : Files.readAllLines(tenantPasswords)) {
+                String[] fields = line.split(",", 2);
+                Workload.require(fields.length == 2, "--tenant-passwords takes lines of TENANT,PASSWORD");
+                passwordsByTenant.put(fields[0], fields[1]);
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            throw new BenchException("could not read the logins: " + e);
+        }
+    }
+
+    private void readClientConfig(Path file) throws IOException {
+        var properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        }
+        properties.forEach((key, value) -> stockSettings.put((String) key, value));
+        Map<String, String> fields = new HashMap<>();
+        FIELD.matcher(properties.getProperty("sasl.jaas.config", "")).results().forEach(field -> fields.put(field.group(1), field.group(2)));
+        Workload.require(fields.size() == 2, file + " must have a username and a password in sasl.jaas.config");
+        var tls = SslContextBuilder.forClient();
+        if (properties.containsKey("ssl.truststore.location")) {
+            tls.trustManager(new File(properties.getProperty("ssl.truststore.location")));
+        }
+        shared = new Identity(tls.build(), fields.getOrDefault("username", ""), fields.getOrDefault("password", ""), new LoginTurns());
+    }
+
+    /** For set-up and side loads, and for clients that serve several tenants. */
+    public @Nullable Identity shared() {
+        return shared;
+    }
+
+    @Nullable Identity of(List<String> tenants) {
+        if (shared == null || tenants.size() != 1 || passwordsByTenant.isEmpty()) {
+            return shared;
+        }
+        String password = passwordsByTenant.get(tenants.getFirst());
+        if (password == null) {
+            throw new BenchException("--tenant-passwords has no line for " + tenants.getFirst());
+        }
+        return shared.as(tenants.getFirst(), password);
+    }
+
+    Map<String, Object> stockSettings() {
+        return stockSettings;
+    }
+}

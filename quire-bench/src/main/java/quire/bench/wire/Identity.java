@@ -1,0 +1,26 @@
+package quire.bench.wire;
+
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
+
+/**
+ * Whom a connection logs in as, over TLS and with SCRAM-SHA-256.
+ *
+ * @param turns shared by all of a run's identities
+ */
+public record Identity(SslContext tls, String login, String password, LoginTurns turns) {
+    public Identity as(String otherLogin, String otherPassword) {
+        return new Identity(tls, otherLogin, otherPassword, turns);
+    }
+
+    SslHandler secure(Channel channel, InetSocketAddress broker) {
+        return tls.newHandler(channel.alloc(), broker.getHostString(), broker.getPort());
+    }
+
+    @Override
+    public String toString() {
+        return login;
+    }
+}

@@ -1,0 +1,67 @@
+package quire.bench.wire;
+
+import java.util.Base64;
+import java.util.function.Consumer;
+import java.security.GeneralSecurityException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
+import java.util.UUID;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.apache.kafka.common.security.scram.internals.ScramFormatter;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+
+/** The client's side of a login. It derives its key afresh each time, as stock clients do. */
+final class ScramLogin {
+    private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+    private static final Pattern CHALLENGE = Pattern.compile("r=([^,]+),s=([^,]+),i=(\\d+).*");
+
+    private final Identity identity;
+    private final Connection connection;
+    private final String opening;
+
+    ScramLogin(Identity identity, Connection connection) {
+        this.identity = identity;
+        this.connection = connection;
+        opening = "n=" + identity.login() + ",r=" + UUID.randomUUID();
+    }
+
+    /** {@code done} isn't run if the connection fails. */
+    void start(Runnable done) {
+        connection.send(new SaslHandshakeRequestData().setMechanism(MECHANISM.mechanismName()), new SaslHandshakeResponseData(), chosen -> {
+            if (chosen != null) {
+                say("n,," + opening, challenge -> say(answer(challenge), _ -> done.run()));
+            }
+        });
+    }
+
+    private void say(String message, Consumer<String> next) {
+        connection.send(new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)), new SaslAuthenticateResponseData(), reply -> {
+            if (reply != null && reply.errorCode() != 0) {
+                throw new BenchException("could not log in as " + identity + ": " + reply.errorMessage());
+            } else if (reply != null) {
+                next.accept(new String(reply.authBytes(), UTF_8));
+            }
+        });
+    }
+
+    private String answer(String challenge) {
+        Matcher parts = CHALLENGE.matcher(challenge);
+        if (!parts.matches()) {
+            throw new BenchException("the broker's SCRAM challenge is malformed");
+        }
+        try {
+            var scram = new ScramFormatter(MECHANISM);
+            byte[] key = scram.clientKey(scram.saltedPassword(identity.password(), Base64.getDecoder().decode(parts.group(2)), Integer.parseInt(parts.group(3))));
+            String closing = "c=biws,r=" + parts.group(1);
+            byte[] signature = scram.hmac(scram.storedKey(key), String.join(",", opening, challenge, closing).getBytes(UTF_8));
+            return closing + ",p=" + Base64.getEncoder().encodeToString(scram.xor(key, signature));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("every JDK has HMAC-SHA-256", e);
+        }
+    }
+}

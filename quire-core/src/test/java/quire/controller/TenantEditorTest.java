@@ -1,0 +1,108 @@
+package quire.controller;
+
+import quire.model.Address;
+import quire.model.AdminCommand;
+import java.util.ArrayList;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import java.util.stream.IntStream;
+import java.util.List;
+import quire.model.Login;
+import java.util.Map;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import org.junit.jupiter.params.ParameterizedTest;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.model.Tenants;
+import org.junit.jupiter.api.Test;
+import quire.model.Topic;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import quire.model.AdminResult.Code;
+
+class TenantEditorTest {
+    private static final Tenant ACME = new Tenant("acme", List.of(new Login("acme", "one")), Map.of());
+
+    private final ClusterState state = new ClusterState();
+
+    TenantEditorTest() {
+        apply(IntStream.rangeClosed(1, 3).<Change>mapToObj(id -> new Change.PutNode(new NodeInfo(new Member(id, 1, 1), new Address("host", id), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL))).toList());
+    }
+
+    /** All in one commit, which travels as bytes. */
+    private List<Code> commit(AdminCommand... commands) {
+        var draft = new Draft(state.topology());
+        var topics = new CatalogEditor(state.catalog(), draft, new ControllerConfig(0, 1500, 600_000, 1_000_000));
+        var tenants = new TenantEditor(state.catalog().tenants(), topics, draft);
+        List<Code> codes = new ArrayList<>();
+        for (AdminCommand command : commands) {
+            var bytes = new ByteWriter();
+            AdminCommand.write(command, bytes);
+            AdminCommand sent = AdminCommand.read(new ByteReader(bytes.toArray()));
+            codes.add((sent instanceof TenantCommand about ? tenants.execute(about) : topics.create((AdminCommand.CreateTopic) sent)).code());
+        }
+        apply(draft.changes());
+        return codes;
+    }
+
+    private void apply(List<Change> changes) {
+        state.apply(ChangeSet.decode(new ChangeSet(state.version() + 1, changes).encode()), ClusterState.Observer.NONE);
+    }
+
+    private static AdminCommand topic(String name, int partitions) {
+        return new AdminCommand.CreateTopic(name, partitions, Map.of(), 1);
+    }
+
+    @Test
+    void aRepeatedCreationSucceedsButAnotherPasswordDoesNotTakeTheTenantOver() {
+        var usurper = new TenantCommand.Create(ACME.with(new Login("acme", "two")));
+        assertThat(commit(new TenantCommand.Create(ACME), new TenantCommand.Create(ACME), usurper)).containsExactly(Code.OK, Code.OK, Code.ALREADY_EXISTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"operator", "a.b", "", "__consumer_offsets"})
+    void namesThatMeanSomethingElseAreRefused(String name) {
+        assertThat(commit(new TenantCommand.Create(new Tenant(name, List.of(), Map.of())))).containsExactly(Code.INVALID);
+    }
+
+    @Test
+    void thePartitionQuotaCountsWhatTheSameCommitHasCreated() {
+        commit(new TenantCommand.Create(ACME), new TenantCommand.SetQuotas("acme", Map.of(Quota.PARTITIONS, 10L)), topic("acme.a", 4));
+
+        assertThat(commit(topic("acme.b", 4), topic("acme.c", 4), topic("acme.d", 2), topic("other.a", 2000))).containsExactly(Code.OK, Code.OVER_QUOTA, Code.OK, Code.OK);
+    }
+
+    @Test
+    void aTenantsOwnQuotaBeatsTheOperatorsDefaultWhichBeatsTheBuiltInOne() {
+        Tenants tenants = state.catalog().tenants();
+        commit(new TenantCommand.Create(ACME));
+        assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(Quota.GROUPS.builtIn());
+        assertThat(tenants.limit("other", Quota.GROUPS)).isEqualTo(Quota.UNLIMITED);
+
+        commit(new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 5L)), new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, 7L)));
+        assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(7);
+
+        commit(new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, -1L)));
+        assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(5);
+    }
+
+    @Test
+    void aTenantGoesOnlyWithItsTopicsAndANodeThatJumpsAheadForgetsItsLogin() {
+        commit(new TenantCommand.Create(ACME), topic("acme.a", 1), topic("acme2.a", 1));
+        var lagging = new ClusterState();
+        lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
+        assertThat(lagging.catalog().tenants().login("acme")).isNotNull();
+
+        assertThat(commit(new TenantCommand.Delete("acme", false), new TenantCommand.Delete("acme", true))).containsExactly(Code.INVALID, Code.OK);
+        lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
+
+        assertThat(lagging.catalog().tenants().login("acme")).isNull();
+        assertThat(lagging.catalog().topics()).extracting(Topic::name).containsExactly("acme2.a");
+    }
+}
