@@ -47,7 +47,9 @@ public final class Bench {
         var layout = new Layout(workload);
         try (var network = new Network("bench-control", 1)) {
             var cluster = new Cluster(
-                    new Caller(network.nextLoop(), workload.credentials().shared(), options.patience), workload.bootstrapAddresses(), options.patience);
+                    new Caller(network.nextLoop(), workload.credentials().shared(), options.patience),
+                    workload.bootstrapAddresses(),
+                    options.patience);
             Map<Integer, InetSocketAddress> nodes = cluster.discover();
             List<Cluster.Topic> topics = layout.topics();
             progress.note("creating %d topics on %d nodes".formatted(topics.size(), nodes.size()));

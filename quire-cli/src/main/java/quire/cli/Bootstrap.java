@@ -1,24 +1,23 @@
 package quire.cli;
 
-import quire.http.Access;
-import quire.security.ClientLogin;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Map;
-import java.util.Properties;
 import java.io.Reader;
 import java.io.UncheckedIOException;
-
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import quire.http.Access;
 import quire.model.Address;
+import quire.security.ClientLogin;
 
 /** Says which cluster a command is for. */
 final class Bootstrap {
@@ -33,13 +32,19 @@ final class Bootstrap {
     @Nullable
     String given;
 
-    @Option(names = "--client-config", paramLabel = "FILE", defaultValue = "${env:QUIRE_CLIENT_CONFIG}", description = "A Java client's settings, with the login for a secure cluster. Default: $QUIRE_CLIENT_CONFIG, else those of the cluster in ./.quire.")
-@Nullable Path clientConfig;
+    @Option(
+            names = "--client-config",
+            paramLabel = "FILE",
+            defaultValue = "${env:QUIRE_CLIENT_CONFIG}",
+            description =
+                    "A Java client's settings, with the login for a secure cluster. Default: $QUIRE_CLIENT_CONFIG, else those of the cluster in ./.quire.")
+    @Nullable
+    Path clientConfig;
 
-static Bootstrap of(LocalLayout layout) {
+    static Bootstrap of(LocalLayout layout) {
         var bootstrap = new Bootstrap();
         bootstrap.given = layout.bootstrap();
-bootstrap.clientConfig = new LocalSecurity(layout).clientConfig();
+        bootstrap.clientConfig = new LocalSecurity(layout).clientConfig();
         return bootstrap;
     }
 
@@ -51,29 +56,33 @@ bootstrap.clientConfig = new LocalSecurity(layout).clientConfig();
     }
 
     Map<String, String> clientSettings() {
-Path file = clientConfig != null || given != null ? clientConfig : LocalLayout.read(Path.of(LocalLayout.DEFAULT_DIR)).map(layout -> new LocalSecurity(layout).clientConfig()).orElse(null);
-if (file == null) {
-return Map.of();
-}
-var properties = new Properties();
-try (Reader reader = Files.newBufferedReader(file)) {
-properties.load(reader);
-} catch (IOException e) {
-throw new CommandFailure(CommandFailure.MISUSED, "can't read the client configuration: " + e);
-}
-return properties.stringPropertyNames().stream().collect(Collectors.toMap(key -> key, properties::getProperty));
-}
+        Path file = clientConfig != null || given != null
+                ? clientConfig
+                : LocalLayout.read(Path.of(LocalLayout.DEFAULT_DIR))
+                        .map(layout -> new LocalSecurity(layout).clientConfig())
+                        .orElse(null);
+        if (file == null) {
+            return Map.of();
+        }
+        var properties = new Properties();
+        try (Reader reader = Files.newBufferedReader(file)) {
+            properties.load(reader);
+        } catch (IOException e) {
+            throw new CommandFailure(CommandFailure.MISUSED, "can't read the client configuration: " + e);
+        }
+        return properties.stringPropertyNames().stream().collect(Collectors.toMap(key -> key, properties::getProperty));
+    }
 
-Access access() {
-ClientLogin login = ClientLogin.fromJava(clientSettings()).orElse(null);
-try {
-return login == null ? Access.OPEN : Access.overTls(login.authorities(), login);
-} catch (IOException e) {
-throw new UncheckedIOException(e);
-}
-}
+    Access access() {
+        ClientLogin login = ClientLogin.fromJava(clientSettings()).orElse(null);
+        try {
+            return login == null ? Access.OPEN : Access.overTls(login.authorities(), login);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 
-static Address parse(String text) {
+    static Address parse(String text) {
         Matcher parts = ADDRESS.matcher(text.strip());
         if (!parts.matches() || Integer.parseInt(parts.group(2)) > LocalLayout.HIGHEST_PORT) {
             throw new CommandFailure(CommandFailure.MISUSED, "--bootstrap takes HOST:PORT, not '" + text + "'");
@@ -84,7 +93,8 @@ static Address parse(String text) {
     CommandFailure unreachable() {
         return new CommandFailure(
                 CommandFailure.UNREACHABLE,
-                "no node answers at " + this + "; check --bootstrap (and --client-config, if it is secure), or start a cluster with `quire cluster up`");
+                "no node answers at " + this
+                        + "; check --bootstrap (and --client-config, if it is secure), or start a cluster with `quire cluster up`");
     }
 
     @Override

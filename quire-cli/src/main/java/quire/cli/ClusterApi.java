@@ -56,7 +56,7 @@ final class ClusterApi {
     }
 
     ApiClient of(Address node) {
-return new ApiClient(node, TIMEOUT, bootstrap.access());
+        return new ApiClient(node, TIMEOUT, bootstrap.access());
     }
 
     <T> T call(Call<T> call) {
@@ -73,7 +73,9 @@ return new ApiClient(node, TIMEOUT, bootstrap.access());
         Address answering = null;
         for (Address node : bootstrap.addresses()) {
             try {
-                if (new ApiClient(node, PROBE_TIMEOUT, bootstrap.access()).notReady().isEmpty()) {
+                if (new ApiClient(node, PROBE_TIMEOUT, bootstrap.access())
+                        .notReady()
+                        .isEmpty()) {
                     return node;
                 }
                 answering = answering == null ? node : answering;

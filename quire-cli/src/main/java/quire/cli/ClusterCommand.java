@@ -1,19 +1,17 @@
 package quire.cli;
 
-import java.util.concurrent.Callable;
 import java.io.IOException;
-
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quire.http.ApiClient;
 import quire.node.Settings;
 
 @Command(
@@ -35,8 +33,10 @@ final class ClusterCommand {
                       quire cluster up
                       JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set journals=300""")
     static final class Up implements Callable<Integer> {
-@Option(names = "--secure", description = "Use TLS and logins. Makes development certificates and an operator's login.")
-boolean secure;
+        @Option(
+                names = "--secure",
+                description = "Use TLS and logins. Makes development certificates and an operator's login.")
+        boolean secure;
 
         @Option(names = "--nodes", paramLabel = "N", description = "Default: 3, which is the least.")
         @Nullable
@@ -61,14 +61,15 @@ boolean secure;
         @Mixin
         Output output;
 
-        record Started(String bootstrap, String console, @Nullable String clientConfig, List<Running> nodes) {}
+        record Started(
+                String bootstrap, String console, @Nullable String clientConfig, List<Running> nodes) {}
 
         record Running(int id, String address, long pid, String log) {}
 
         @Override
         public Integer call() throws IOException {
-LocalLayout layout = secure ? new LocalSecurity(layout()).setUp() : layout();
-var security = new LocalSecurity(layout);
+            LocalLayout layout = secure ? new LocalSecurity(layout()).setUp() : layout();
+            var security = new LocalSecurity(layout);
             System.err.println("Starting " + layout.nodes() + " nodes in " + folder.dir + " ...");
             List<Running> running = LocalCluster.start(layout).nodes().stream()
                     .map(node -> new Running(
@@ -77,10 +78,16 @@ var security = new LocalSecurity(layout);
                             node.pid(),
                             layout.log(node.id()).toString()))
                     .toList();
-            var started = new Started(layout.bootstrap(), security.access().urlOf(layout.address(1)), Objects.toString(security.clientConfig(), null), running);
-String instructions = security.instructions();
-            output.print(started, () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console() + instructions);
-return 0;
+            var started = new Started(
+                    layout.bootstrap(),
+                    security.access().urlOf(layout.address(1)),
+                    Objects.toString(security.clientConfig(), null),
+                    running);
+            String instructions = security.instructions();
+            output.print(
+                    started,
+                    () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console() + instructions);
+            return 0;
         }
 
         private LocalLayout layout() {

@@ -1,7 +1,5 @@
 package quire.cli;
 
-import quire.http.Access;
-
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +14,7 @@ import quire.bench.Bench;
 import quire.bench.BenchOptions;
 import quire.bench.report.Report;
 import quire.bench.wire.BenchException;
-import quire.http.ApiClient;
+import quire.http.Access;
 
 @Command(
         name = "demo",

@@ -97,7 +97,7 @@ final class KafkaClients {
         settings.put("client.id", "quire-cli");
         settings.put("metric.reporters", "");
         settings.putAll(bootstrap.clientSettings());
-settings.putAll(overrides);
+        settings.putAll(overrides);
         return settings;
     }
 

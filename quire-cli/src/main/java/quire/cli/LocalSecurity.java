@@ -1,18 +1,18 @@
 package quire.cli;
 
-import quire.http.Access;
-import quire.security.ClientLogin;
-import java.util.stream.Collectors;
-import quire.security.DevelopmentSecrets;
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import quire.security.Secrets;
-import quire.node.Settings;
-import quire.model.Tenant;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import quire.http.Access;
+import quire.model.Tenant;
+import quire.node.Settings;
+import quire.security.ClientLogin;
+import quire.security.DevelopmentSecrets;
+import quire.security.Secrets;
 
 /**
  * What makes a local cluster secure, beside its {@link LocalLayout}.
@@ -42,13 +42,18 @@ record LocalSecurity(LocalLayout layout) {
     }
 
     /** Null unless {@link #setUp} has secured this cluster. */
-    @Nullable Path clientConfig() {
+    @Nullable
+    Path clientConfig() {
         return isOn() && Files.exists(javaConfig()) ? javaConfig() : null;
     }
 
     /** Enough to ask about health. */
     Access access() throws IOException {
-        return isOn() ? Access.overTls(Path.of(layout.settings().getOrDefault(Settings.SECURITY_DIR.key(), ""), Secrets.AUTHORITIES), null) : Access.OPEN;
+        return isOn()
+                ? Access.overTls(
+                        Path.of(layout.settings().getOrDefault(Settings.SECURITY_DIR.key(), ""), Secrets.AUTHORITIES),
+                        null)
+                : Access.OPEN;
     }
 
     /** For a person who has just started the cluster. */
@@ -56,7 +61,8 @@ record LocalSecurity(LocalLayout layout) {
         if (clientConfig() == null) {
             return "";
         }
-        return "\n\nThe operator's login, for Java clients and `quire --client-config`, is in %s:\n\n%s\nFor kcat: kcat -F %s -b %s -L".formatted(javaConfig(), Files.readString(javaConfig()), kcatConfig(), layout.bootstrap());
+        return "\n\nThe operator's login, for Java clients and `quire --client-config`, is in %s:\n\n%s\nFor kcat: kcat -F %s -b %s -L"
+                .formatted(javaConfig(), Files.readString(javaConfig()), kcatConfig(), layout.bootstrap());
     }
 
     private boolean isOn() {
@@ -72,6 +78,8 @@ record LocalSecurity(LocalLayout layout) {
     }
 
     static String lines(Map<String, String> settings) {
-        return settings.entrySet().stream().map(setting -> setting.getKey() + "=" + setting.getValue() + "\n").collect(Collectors.joining());
+        return settings.entrySet().stream()
+                .map(setting -> setting.getKey() + "=" + setting.getValue() + "\n")
+                .collect(Collectors.joining());
     }
 }

@@ -1,31 +1,40 @@
 package quire.cli;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import quire.security.ClientLogin;
-import picocli.CommandLine.Command;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import quire.model.Login;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
-import quire.security.Secrets;
+import quire.model.Login;
 import quire.model.Tenant;
+import quire.security.ClientLogin;
+import quire.security.Secrets;
 import quire.security.Verifier;
 
-@Command(name = "operator", description = "Manage the logins of operators, which are in a file on every node.", subcommands = OperatorCommand.Add.class)
+@Command(
+        name = "operator",
+        description = "Manage the logins of operators, which are in a file on every node.",
+        subcommands = OperatorCommand.Add.class)
 final class OperatorCommand {
     @Command(
             name = "add",
-            description = "Add a login to the file, or give it a new password, and print a client configuration for it. Deleting its line revokes it.",
-            footer = "%nExample:%n  quire operator add operator.ada --file /etc/quire/security/operators > ada.properties")
+            description =
+                    "Add a login to the file, or give it a new password, and print a client configuration for it. Deleting its line revokes it.",
+            footer =
+                    "%nExample:%n  quire operator add operator.ada --file /etc/quire/security/operators > ada.properties")
     static final class Add implements Callable<Integer> {
         @Parameters(paramLabel = "LOGIN", description = "operator, or operator.NAME.")
         String login;
 
-        @Option(names = "--file", required = true, paramLabel = "FILE", description = "`operators`, in the security folder.")
+        @Option(
+                names = "--file",
+                required = true,
+                paramLabel = "FILE",
+                description = "`operators`, in the security folder.")
         Path file;
 
         @Override

@@ -1,27 +1,38 @@
 package quire.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.BufferedReader;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import picocli.CommandLine.Mixin;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import quire.model.Quota;
 import quire.http.TenantClient;
 import quire.http.TenantReport;
+import quire.model.Quota;
 import quire.security.Verifier;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 @Command(
         name = "tenant",
         description = "Manage tenants, their logins and their quotas.",
-        subcommands = {TenantCommands.Create.class, TenantImportCommand.class, TenantCommands.ListAll.class, TenantCommands.Describe.class, TenantCommands.Rotate.class, TenantCommands.Revoke.class, TenantCommands.SetQuotas.class, TenantUsageCommand.class, TenantCommands.Delete.class})
+        subcommands = {
+            TenantCommands.Create.class,
+            TenantImportCommand.class,
+            TenantCommands.ListAll.class,
+            TenantCommands.Describe.class,
+            TenantCommands.Rotate.class,
+            TenantCommands.Revoke.class,
+            TenantCommands.SetQuotas.class,
+            TenantUsageCommand.class,
+            TenantCommands.Delete.class
+        })
 final class TenantCommands {
     abstract static class Verb implements Callable<Integer> {
         @Mixin
@@ -43,14 +54,17 @@ final class TenantCommands {
 
     /** Never an option's value, since anybody on the machine can read a process's arguments. */
     static final class Password {
-        @Option(names = "--password-stdin", description = "Read the password from standard input, rather than make one.")
+        @Option(
+                names = "--password-stdin",
+                description = "Read the password from standard input, rather than make one.")
         boolean given;
 
         String get() throws IOException {
             if (!given) {
                 return Verifier.newPassword();
             }
-            return checked(Objects.toString(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine(), ""));
+            return checked(
+                    Objects.toString(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine(), ""));
         }
 
         static String checked(String password) {
@@ -61,11 +75,17 @@ final class TenantCommands {
         }
 
         void print(String login, String password, Output output) {
-            output.print(given ? Map.of("login", login) : Map.of("login", login, "password", password), () -> "Login:    " + login + (given ? "" : "\nPassword: " + password + "\nIt can't be shown again."));
+            output.print(
+                    given ? Map.of("login", login) : Map.of("login", login, "password", password),
+                    () -> "Login:    " + login
+                            + (given ? "" : "\nPassword: " + password + "\nIt can't be shown again."));
         }
     }
 
-    @Command(name = "create", description = "Add a tenant, with a login of the same name.", footer = "%nExample:%n  quire tenant create acme")
+    @Command(
+            name = "create",
+            description = "Add a tenant, with a login of the same name.",
+            footer = "%nExample:%n  quire tenant create acme")
     static final class Create extends Verb {
         @Parameters(paramLabel = "TENANT")
         String name;
@@ -76,7 +96,9 @@ final class TenantCommands {
         @Override
         void run(TenantClient tenants) throws IOException {
             String secret = password.get();
-            String refusal = tenants.create(List.of(new TenantReport.Wanted(name, Verifier.of(secret).encode()))).getFirst();
+            String refusal = tenants.create(List.of(
+                            new TenantReport.Wanted(name, Verifier.of(secret).encode())))
+                    .getFirst();
             if (!refusal.isEmpty()) {
                 throw new CommandFailure(refusal);
             }
@@ -111,16 +133,26 @@ final class TenantCommands {
             output.print(tenant, () -> {
                 var table = new Table("QUOTA", "LIMIT", "APPLIES");
                 for (Quota quota : Quota.values()) {
-                    table.row(quota.key(), Objects.toString(tenant.quotas().get(quota.key()), "unlimited"), quota == Quota.PARTITIONS ? "cluster" : "node");
+                    table.row(
+                            quota.key(),
+                            Objects.toString(tenant.quotas().get(quota.key()), "unlimited"),
+                            quota == Quota.PARTITIONS ? "cluster" : "node");
                 }
-                return "Tenant:     %s\nLogins:     %s\nTopics:     %d\nPartitions: %d\n\n%s".formatted(tenant.name(), String.join(", ", tenant.logins()), tenant.topics(), tenant.partitions(), table);
+                return "Tenant:     %s\nLogins:     %s\nTopics:     %d\nPartitions: %d\n\n%s"
+                        .formatted(
+                                tenant.name(),
+                                String.join(", ", tenant.logins()),
+                                tenant.topics(),
+                                tenant.partitions(),
+                                table);
             });
         }
     }
 
     @Command(
             name = "rotate",
-            description = "Give a login a new password, which closes its connections; or add a login named TENANT.LABEL.",
+            description =
+                    "Give a login a new password, which closes its connections; or add a login named TENANT.LABEL.",
             footer = """
 
                     Example, with no gap in service:
@@ -161,7 +193,12 @@ final class TenantCommands {
         @Parameters(index = "0", paramLabel = "TENANT")
         String name;
 
-        @Parameters(index = "1..*", arity = "1..*", paramLabel = "QUOTA=LIMIT", description = "bytes-in, bytes-out and requests (each a second), partitions, groups, connections, stored-bytes.")
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                paramLabel = "QUOTA=LIMIT",
+                description =
+                        "bytes-in, bytes-out and requests (each a second), partitions, groups, connections, stored-bytes.")
         Map<String, String> limits = new LinkedHashMap<>();
 
         @Override

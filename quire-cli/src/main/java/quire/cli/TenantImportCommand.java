@@ -1,21 +1,22 @@
 package quire.cli;
 
-import java.util.concurrent.Callable;
-import java.util.Collections;
-import picocli.CommandLine.Command;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
-import java.nio.file.Path;
 import quire.http.TenantClient;
 import quire.http.TenantReport;
 import quire.security.Verifier;
 
 @Command(
         name = "import",
-        description = "Create a tenant for each line, TENANT or TENANT,PASSWORD. Prints TENANT,PASSWORD for each password that it makes. Tenants that exist are reported, and left as they are.",
+        description =
+                "Create a tenant for each line, TENANT or TENANT,PASSWORD. Prints TENANT,PASSWORD for each password that it makes. Tenants that exist are reported, and left as they are.",
         footer = "%nExample:%n  quire tenant import names.txt > passwords.csv")
 final class TenantImportCommand implements Callable<Integer> {
     @Parameters(paramLabel = "FILE")
@@ -27,17 +28,24 @@ final class TenantImportCommand implements Callable<Integer> {
     private record Row(String name, String password, boolean generated) {
         static Row parse(String line) {
             String[] fields = line.split(",", 2);
-            return fields.length == 1 ? new Row(line.strip(), Verifier.newPassword(), true) : new Row(fields[0].strip(), TenantCommands.Password.checked(fields[1]), false);
+            return fields.length == 1
+                    ? new Row(line.strip(), Verifier.newPassword(), true)
+                    : new Row(fields[0].strip(), TenantCommands.Password.checked(fields[1]), false);
         }
     }
 
     @Override
     public Integer call() throws IOException {
-        List<Row> rows = Files.readAllLines(file).stream().filter(line -> !line.isBlank()).map(Row::parse).toList();
+        List<Row> rows = Files.readAllLines(file).stream()
+                .filter(line -> !line.isBlank())
+                .map(Row::parse)
+                .toList();
         int created = api.call(node -> {
             int count = 0;
             for (int from = 0; from < rows.size(); from += TenantClient.MOST_CREATED_AT_ONCE) {
-                count += create(rows.subList(from, Math.min(rows.size(), from + TenantClient.MOST_CREATED_AT_ONCE)), new TenantClient(node));
+                count += create(
+                        rows.subList(from, Math.min(rows.size(), from + TenantClient.MOST_CREATED_AT_ONCE)),
+                        new TenantClient(node));
             }
             return count;
         });
@@ -46,7 +54,10 @@ final class TenantImportCommand implements Callable<Integer> {
     }
 
     private static int create(List<Row> rows, TenantClient tenants) throws IOException {
-        List<String> refusals = tenants.create(rows.parallelStream().map(row -> new TenantReport.Wanted(row.name, Verifier.of(row.password).encode())).toList());
+        List<String> refusals = tenants.create(rows.parallelStream()
+                .map(row -> new TenantReport.Wanted(
+                        row.name, Verifier.of(row.password).encode()))
+                .toList());
         for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
             if (!refusals.get(i).isEmpty()) {

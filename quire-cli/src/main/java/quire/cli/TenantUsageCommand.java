@@ -1,17 +1,19 @@
 package quire.cli;
 
-import java.util.concurrent.Callable;
-import quire.http.ClusterReport;
-import picocli.CommandLine.Command;
 import java.io.IOException;
-import picocli.CommandLine.Mixin;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Parameters;
-import quire.http.TenantClient;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import quire.http.ClusterReport;
+import quire.http.TenantClient;
 import quire.kafka.quota.Usage;
 
-@Command(name = "usage", description = "Show what tenants have used, added up over the running nodes since each one started.")
+@Command(
+        name = "usage",
+        description = "Show what tenants have used, added up over the running nodes since each one started.")
 final class TenantUsageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Default: all that have used anything.")
     @Nullable
@@ -28,14 +30,24 @@ final class TenantUsageCommand implements Callable<Integer> {
         var totals = new TreeMap<String, Usage>();
         for (ClusterReport.Node node : api.cluster().nodes()) {
             try {
-                new TenantClient(api.of(Bootstrap.parse(node.address()))).usage(tenant).tenants().forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
+                new TenantClient(api.of(Bootstrap.parse(node.address())))
+                        .usage(tenant)
+                        .tenants()
+                        .forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
             } catch (IOException _) {
                 System.err.println("Node " + node.id() + " doesn't answer, so its share is missing.");
             }
         }
         output.print(totals.values(), () -> {
             var table = new Table("TENANT", "BYTES-IN", "BYTES-OUT", "REQUESTS", "CONNECTIONS", "STORED-BYTES");
-            totals.values().forEach(usage -> table.row(usage.tenant(), usage.bytesIn(), usage.bytesOut(), usage.requests(), usage.connections(), usage.storedBytes()));
+            totals.values()
+                    .forEach(usage -> table.row(
+                            usage.tenant(),
+                            usage.bytesIn(),
+                            usage.bytesOut(),
+                            usage.requests(),
+                            usage.connections(),
+                            usage.storedBytes()));
             return table;
         });
         return 0;

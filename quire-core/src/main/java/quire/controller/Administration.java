@@ -1,7 +1,5 @@
 package quire.controller;
 
-import quire.model.TenantCommand;
-
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
@@ -10,13 +8,14 @@ import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.MalformedException;
 import quire.model.NodeInfo;
+import quire.model.TenantCommand;
 
 /** Carries out admin commands for one commit. */
 final class Administration {
     private final Draft draft;
     private final Elections elections;
     private final CatalogEditor catalog;
-private final TenantEditor tenants;
+    private final TenantEditor tenants;
     private long nextProducerId;
 
     Administration(ClusterState state, Draft draft, Elections elections, ControllerConfig config) {
@@ -24,7 +23,7 @@ private final TenantEditor tenants;
         this.elections = elections;
         this.catalog = new CatalogEditor(state.catalog(), draft, config);
         this.tenants = new TenantEditor(state.catalog().tenants(), catalog, draft);
-this.nextProducerId = state.nextProducerId();
+        this.nextProducerId = state.nextProducerId();
     }
 
     AdminResult execute(AdminCommand command) {
@@ -38,7 +37,7 @@ this.nextProducerId = state.nextProducerId();
                 case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
                 case AdminCommand.AcceptLoss(int journal) -> elections.acceptLoss(journal, draft);
                 case AdminCommand.Sync _ -> AdminResult.OK;
-case TenantCommand about -> tenants.execute(about);
+                case TenantCommand about -> tenants.execute(about);
             };
         } catch (MalformedException e) {
             return AdminResult.refused(Code.INVALID, String.valueOf(e.getMessage()));

@@ -1,16 +1,14 @@
 package quire.controller;
 
-import java.util.Objects;
-import quire.model.Quota;
-import java.util.stream.Stream;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand.ConfigureTopic;
 import quire.model.AdminCommand.CreateTopic;
@@ -21,6 +19,7 @@ import quire.model.Catalog;
 import quire.model.Change;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Quota;
 import quire.model.Topic;
 
 /** Decides the catalog's changes for one commit, and finds new partitions their journals. */
@@ -34,7 +33,7 @@ final class CatalogEditor {
     private final Draft draft;
     private final ControllerConfig config;
     private final Map<String, Topic> created = new HashMap<>();
-private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
+    private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
     private final Map<Long, Optional<Topic>> edited = new HashMap<>();
     private final PriorityQueue<Home> homes =
             new PriorityQueue<>(Comparator.comparingInt(Home::partitions).thenComparingInt(Home::journal));
@@ -68,7 +67,7 @@ private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
                 new Topic(command.name(), nextTopicNumber, command.salt(), reborn, new int[0], command.settings());
         nextTopicNumber++;
         created.put(topic.name(), topic);
-createdByTenant.computeIfAbsent(topic.tenant(), _ -> new ArrayList<>()).add(topic);
+        createdByTenant.computeIfAbsent(topic.tenant(), _ -> new ArrayList<>()).add(topic);
         return put(grown(topic, command.partitions()));
     }
 
@@ -104,11 +103,15 @@ createdByTenant.computeIfAbsent(topic.tenant(), _ -> new ArrayList<>()).add(topi
     }
 
     /** As they stand with this commit's changes so far. */
-List<Topic> topicsOf(String tenant) {
-return Stream.concat(catalog.topicsOf(tenant).stream(), createdByTenant.getOrDefault(tenant, List.of()).stream()).map(topic -> current(topic.number())).filter(Objects::nonNull).toList();
-}
+    List<Topic> topicsOf(String tenant) {
+        return Stream.concat(
+                        catalog.topicsOf(tenant).stream(), createdByTenant.getOrDefault(tenant, List.of()).stream())
+                .map(topic -> current(topic.number()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
 
-private AdminResult checkRoom(String topic, int had, int wanted) {
+    private AdminResult checkRoom(String topic, int had, int wanted) {
         if (wanted <= had || wanted > MAX_TOPIC_PARTITIONS) {
             return AdminResult.refused(
                     Code.INVALID,
@@ -119,11 +122,14 @@ private AdminResult checkRoom(String topic, int had, int wanted) {
                     Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");
         }
         String tenant = Topic.tenantOf(topic);
-long quota = topic.equals(Topic.GROUPS) ? Quota.UNLIMITED : catalog.tenants().limit(tenant, Quota.PARTITIONS);
-if (quota != Quota.UNLIMITED && topicsOf(tenant).stream().mapToLong(Topic::partitionCount).sum() + wanted - had > quota) {
-return AdminResult.refused(Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
-}
-if (homes.isEmpty() && workers().size() < JournalRow.COPIES) {
+        long quota =
+                topic.equals(Topic.GROUPS) ? Quota.UNLIMITED : catalog.tenants().limit(tenant, Quota.PARTITIONS);
+        if (quota != Quota.UNLIMITED
+                && topicsOf(tenant).stream().mapToLong(Topic::partitionCount).sum() + wanted - had > quota) {
+            return AdminResult.refused(
+                    Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
+        }
+        if (homes.isEmpty() && workers().size() < JournalRow.COPIES) {
             return AdminResult.refused(
                     Code.TOO_FEW_NODES,
                     "a topic needs three running nodes, but there are "

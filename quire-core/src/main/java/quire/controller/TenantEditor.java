@@ -1,21 +1,20 @@
 package quire.controller;
 
-import quire.model.AdminResult;
-import quire.model.Change;
 import java.util.HashMap;
 import java.util.List;
-import quire.model.Login;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Change;
+import quire.model.Login;
 import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
 import quire.model.Tenants;
 import quire.model.Topic;
-import java.util.function.UnaryOperator;
-
-import quire.model.AdminResult.Code;
 
 /** Decides the changes to tenants for one commit. */
 final class TenantEditor {
@@ -72,7 +71,9 @@ final class TenantEditor {
     /** A tenant that so far exists only in its topics' names gets a row. */
     private AdminResult setQuotas(String name, Map<Quota, Long> limits) {
         Tenant tenant = current(name);
-        if (tenant == null && !name.equals(Tenant.DEFAULTS) && topics.topicsOf(name).isEmpty()) {
+        if (tenant == null
+                && !name.equals(Tenant.DEFAULTS)
+                && topics.topicsOf(name).isEmpty()) {
             return notFound(name);
         }
         Map<Quota, Long> quotas = new HashMap<>(tenant == null ? Map.of() : tenant.quotas());
@@ -95,9 +96,12 @@ final class TenantEditor {
                             + Tenant.OPERATOR);
         }
         if (tenant.logins().size() > MAX_LOGINS
-                || !tenant.logins().stream().allMatch(login -> Login.isLegalName(login.name()) && login.tenant().equals(name))) {
+                || !tenant.logins().stream()
+                        .allMatch(login -> Login.isLegalName(login.name())
+                                && login.tenant().equals(name))) {
             return AdminResult.refused(
-                    Code.INVALID, "%s can have %d logins, named %s or %s.LABEL".formatted(name, MAX_LOGINS, name, name));
+                    Code.INVALID,
+                    "%s can have %d logins, named %s or %s.LABEL".formatted(name, MAX_LOGINS, name, name));
         }
         edited.put(name, Optional.of(tenant));
         draft.add(new Change.PutTenant(tenant));
@@ -105,7 +109,8 @@ final class TenantEditor {
     }
 
     private @Nullable Tenant current(String name) {
-        return edited.getOrDefault(name, Optional.ofNullable(committed.named(name))).orElse(null);
+        return edited.getOrDefault(name, Optional.ofNullable(committed.named(name)))
+                .orElse(null);
     }
 
     private static AdminResult notFound(String name) {

@@ -4,7 +4,16 @@ import java.util.List;
 import java.util.Map;
 
 /** Something asked of the controller. Each is safe to repeat, because a request may be retried after a failover. */
-public sealed interface AdminCommand permits AdminCommand.CreateTopic, AdminCommand.DeleteTopic, AdminCommand.GrowTopic, AdminCommand.ConfigureTopic, AdminCommand.ReserveProducerIds, AdminCommand.SetDuty, AdminCommand.AcceptLoss, AdminCommand.Sync, TenantCommand {
+public sealed interface AdminCommand
+        permits AdminCommand.CreateTopic,
+                AdminCommand.DeleteTopic,
+                AdminCommand.GrowTopic,
+                AdminCommand.ConfigureTopic,
+                AdminCommand.ReserveProducerIds,
+                AdminCommand.SetDuty,
+                AdminCommand.AcceptLoss,
+                AdminCommand.Sync,
+                TenantCommand {
     /**
      * The caller has validated the name and settings.
      *
@@ -45,7 +54,7 @@ public sealed interface AdminCommand permits AdminCommand.CreateTopic, AdminComm
             case SetDuty c -> out.int8(5).int32(c.node()).constant(c.duty());
             case AcceptLoss c -> out.int8(6).int32(c.journal());
             case Sync _ -> out.int8(7);
-case TenantCommand c -> TenantCommand.write(c, out);
+            case TenantCommand c -> TenantCommand.write(c, out);
         }
     }
 

@@ -17,7 +17,7 @@ public record AdminResult(Code code, long value, String message) {
         TOO_FEW_NODES,
         /** No controller answered in time. The command may still take effect. */
         TIMED_OUT,
-OVER_QUOTA
+        OVER_QUOTA
     }
 
     public static AdminResult ok(long value) {

@@ -1,18 +1,17 @@
 package quire.model;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.NavigableSet;
-import java.util.Objects;
-
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +21,10 @@ public final class Catalog {
 
     private record Owned(String tenant, long number) {}
 
-private final Tenants tenants = new Tenants();
-private final NavigableSet<Owned> byTenant = new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
-private final Map<String, Topic> byName = new ConcurrentHashMap<>();
+    private final Tenants tenants = new Tenants();
+    private final NavigableSet<Owned> byTenant =
+            new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
+    private final Map<String, Topic> byName = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
@@ -32,15 +32,18 @@ private final Map<String, Topic> byName = new ConcurrentHashMap<>();
     private volatile int partitionCount;
 
     public Tenants tenants() {
-return tenants;
-}
+        return tenants;
+    }
 
-/** Costs nothing for other tenants' topics. */
-public List<Topic> topicsOf(String tenant) {
-return byTenant.subSet(new Owned(tenant, 0), new Owned(tenant, Long.MAX_VALUE)).stream().map(owned -> byNumber.get(owned.number())).filter(Objects::nonNull).toList();
-}
+    /** Costs nothing for other tenants' topics. */
+    public List<Topic> topicsOf(String tenant) {
+        return byTenant.subSet(new Owned(tenant, 0), new Owned(tenant, Long.MAX_VALUE)).stream()
+                .map(owned -> byNumber.get(owned.number()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
 
-public @Nullable Topic topic(String name) {
+    public @Nullable Topic topic(String name) {
         return byName.get(name);
     }
 
@@ -85,7 +88,7 @@ public @Nullable Topic topic(String name) {
     Topic put(Topic topic) {
         Topic before = byNumber.put(topic.number(), topic);
         byName.put(topic.name(), topic);
-byTenant.add(new Owned(topic.tenant(), topic.number()));
+        byTenant.add(new Owned(topic.tenant(), topic.number()));
         nextTopicNumber = Math.max(nextTopicNumber, topic.number() + 1);
         countPartitions(topic, before == null ? 0 : before.partitionCount(), 1);
         return before;
@@ -96,7 +99,7 @@ byTenant.add(new Owned(topic.tenant(), topic.number()));
         Topic topic = byNumber.remove(number);
         if (topic != null) {
             byName.remove(topic.name(), topic);
-byTenant.remove(new Owned(topic.tenant(), number));
+            byTenant.remove(new Owned(topic.tenant(), number));
             countPartitions(topic, 0, -1);
             deletedNameHashes.addLast(topic.name().hashCode());
             if (deletedNameHashes.size() > DELETED_NAMES_KEPT) {
@@ -117,7 +120,7 @@ byTenant.remove(new Owned(topic.tenant(), number));
         out.int64(nextTopicNumber)
                 .list(byNumber.values(), Topic::write)
                 .list(deletedNameHashes, (hash, o) -> o.int32(hash));
-tenants.write(out);
+        tenants.write(out);
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
@@ -143,6 +146,6 @@ tenants.write(out);
         nextTopicNumber = next;
         deletedNameHashes.clear();
         deletedNameHashes.addAll(in.list(ByteReader::int32));
-tenants.advanceTo(in.hasMore() ? in.list(Tenant::read) : List.of());
+        tenants.advanceTo(in.hasMore() ? in.list(Tenant::read) : List.of());
     }
 }

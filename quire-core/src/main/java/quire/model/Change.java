@@ -16,9 +16,9 @@ public sealed interface Change {
 
     record ReserveProducerIds(long nextProducerId) implements Change {}
 
-record PutTenant(Tenant tenant) implements Change {}
+    record PutTenant(Tenant tenant) implements Change {}
 
-record RemoveTenant(String name) implements Change {}
+    record RemoveTenant(String name) implements Change {}
 
     static void write(Change change, ByteWriter out) {
         switch (change) {
@@ -29,8 +29,8 @@ record RemoveTenant(String name) implements Change {}
             case PutTopic(Topic topic) -> topic.write(out.int8(4));
             case RemoveTopic(long number) -> out.int8(5).int64(number);
             case ReserveProducerIds(long next) -> out.int8(6).int64(next);
-case PutTenant(Tenant tenant) -> tenant.write(out.int8(7));
-case RemoveTenant(String name) -> out.int8(8).string(name);
+            case PutTenant(Tenant tenant) -> tenant.write(out.int8(7));
+            case RemoveTenant(String name) -> out.int8(8).string(name);
         }
     }
 
@@ -44,8 +44,8 @@ case RemoveTenant(String name) -> out.int8(8).string(name);
             case 4 -> new PutTopic(Topic.read(in));
             case 5 -> new RemoveTopic(in.int64());
             case 6 -> new ReserveProducerIds(in.int64());
-case 7 -> new PutTenant(Tenant.read(in));
-case 8 -> new RemoveTenant(in.string());
+            case 7 -> new PutTenant(Tenant.read(in));
+            case 8 -> new RemoveTenant(in.string());
             default -> throw new MalformedException("unknown kind of metadata change " + tag);
         };
     }

@@ -58,8 +58,8 @@ public final class ClusterState {
                 case Change.PutTopic(Topic topic) -> observer.topicChanged(catalog.put(topic), topic);
                 case Change.RemoveTopic(long number) -> observer.topicChanged(catalog.remove(number), null);
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
-case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant);
-case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
+                case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant);
+                case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
                 default -> {}
             }
         }

@@ -4,8 +4,8 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** A limit on one tenant. All but {@link #PARTITIONS} apply on each node separately. Stored by ordinal. */
 public enum Quota {
@@ -44,7 +44,9 @@ public enum Quota {
     }
 
     static void write(Map<Quota, Long> limits, ByteWriter out) {
-        out.list(new TreeMap<>(limits).entrySet(), (limit, o) -> o.constant(limit.getKey()).int64(limit.getValue()));
+        out.list(
+                new TreeMap<>(limits).entrySet(),
+                (limit, o) -> o.constant(limit.getKey()).int64(limit.getValue()));
     }
 
     static Map<Quota, Long> read(ByteReader in) {

@@ -2,8 +2,8 @@ package quire.model;
 
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tenant's row in the catalog. Topics don't need one: it is there for logins and quotas.
@@ -27,15 +27,25 @@ public record Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
     }
 
     public @Nullable Login login(String loginName) {
-        return logins.stream().filter(login -> login.name().equals(loginName)).findFirst().orElse(null);
+        return logins.stream()
+                .filter(login -> login.name().equals(loginName))
+                .findFirst()
+                .orElse(null);
     }
 
     public Tenant without(String loginName) {
-        return new Tenant(name, logins.stream().filter(login -> !login.name().equals(loginName)).toList(), quotas);
+        return new Tenant(
+                name,
+                logins.stream().filter(login -> !login.name().equals(loginName)).toList(),
+                quotas);
     }
 
     public Tenant with(Login login) {
-        return new Tenant(name, Stream.concat(without(login.name()).logins.stream(), Stream.of(login)).toList(), quotas);
+        return new Tenant(
+                name,
+                Stream.concat(without(login.name()).logins.stream(), Stream.of(login))
+                        .toList(),
+                quotas);
     }
 
     public void write(ByteWriter out) {

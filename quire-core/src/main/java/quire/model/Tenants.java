@@ -2,12 +2,12 @@ package quire.model;
 
 import java.util.Collection;
 import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The catalog's tenants. One thread writes; any may read. */
 public final class Tenants {
@@ -64,7 +64,9 @@ public final class Tenants {
     /** Catches up with a later copy in place, so that no login is ever missing by mistake. */
     void advanceTo(List<Tenant> later) {
         Set<String> kept = later.stream().map(Tenant::name).collect(Collectors.toSet());
-        List.copyOf(byName.keySet()).stream().filter(name -> !kept.contains(name)).forEach(this::remove);
+        List.copyOf(byName.keySet()).stream()
+                .filter(name -> !kept.contains(name))
+                .forEach(this::remove);
         later.forEach(this::put);
     }
 }

@@ -1,30 +1,30 @@
 package quire.controller;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Address;
 import quire.model.AdminCommand;
-import java.util.ArrayList;
+import quire.model.AdminResult.Code;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
-import java.util.stream.IntStream;
-import java.util.List;
 import quire.model.Login;
-import java.util.Map;
 import quire.model.Member;
 import quire.model.NodeInfo;
-import org.junit.jupiter.params.ParameterizedTest;
 import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
 import quire.model.Tenants;
-import org.junit.jupiter.api.Test;
 import quire.model.Topic;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import quire.model.AdminResult.Code;
 
 class TenantEditorTest {
     private static final Tenant ACME = new Tenant("acme", List.of(new Login("acme", "one")), Map.of());
@@ -32,7 +32,14 @@ class TenantEditorTest {
     private final ClusterState state = new ClusterState();
 
     TenantEditorTest() {
-        apply(IntStream.rangeClosed(1, 3).<Change>mapToObj(id -> new Change.PutNode(new NodeInfo(new Member(id, 1, 1), new Address("host", id), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL))).toList());
+        apply(IntStream.rangeClosed(1, 3)
+                .<Change>mapToObj(id -> new Change.PutNode(new NodeInfo(
+                        new Member(id, 1, 1),
+                        new Address("host", id),
+                        "",
+                        NodeInfo.Liveness.LIVE,
+                        NodeInfo.Duty.NORMAL)))
+                .toList());
     }
 
     /** All in one commit, which travels as bytes. */
@@ -45,7 +52,10 @@ class TenantEditorTest {
             var bytes = new ByteWriter();
             AdminCommand.write(command, bytes);
             AdminCommand sent = AdminCommand.read(new ByteReader(bytes.toArray()));
-            codes.add((sent instanceof TenantCommand about ? tenants.execute(about) : topics.create((AdminCommand.CreateTopic) sent)).code());
+            codes.add((sent instanceof TenantCommand about
+                            ? tenants.execute(about)
+                            : topics.create((AdminCommand.CreateTopic) sent))
+                    .code());
         }
         apply(draft.changes());
         return codes;
@@ -62,20 +72,26 @@ class TenantEditorTest {
     @Test
     void aRepeatedCreationSucceedsButAnotherPasswordDoesNotTakeTheTenantOver() {
         var usurper = new TenantCommand.Create(ACME.with(new Login("acme", "two")));
-        assertThat(commit(new TenantCommand.Create(ACME), new TenantCommand.Create(ACME), usurper)).containsExactly(Code.OK, Code.OK, Code.ALREADY_EXISTS);
+        assertThat(commit(new TenantCommand.Create(ACME), new TenantCommand.Create(ACME), usurper))
+                .containsExactly(Code.OK, Code.OK, Code.ALREADY_EXISTS);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"operator", "a.b", "", "__consumer_offsets"})
     void namesThatMeanSomethingElseAreRefused(String name) {
-        assertThat(commit(new TenantCommand.Create(new Tenant(name, List.of(), Map.of())))).containsExactly(Code.INVALID);
+        assertThat(commit(new TenantCommand.Create(new Tenant(name, List.of(), Map.of()))))
+                .containsExactly(Code.INVALID);
     }
 
     @Test
     void thePartitionQuotaCountsWhatTheSameCommitHasCreated() {
-        commit(new TenantCommand.Create(ACME), new TenantCommand.SetQuotas("acme", Map.of(Quota.PARTITIONS, 10L)), topic("acme.a", 4));
+        commit(
+                new TenantCommand.Create(ACME),
+                new TenantCommand.SetQuotas("acme", Map.of(Quota.PARTITIONS, 10L)),
+                topic("acme.a", 4));
 
-        assertThat(commit(topic("acme.b", 4), topic("acme.c", 4), topic("acme.d", 2), topic("other.a", 2000))).containsExactly(Code.OK, Code.OVER_QUOTA, Code.OK, Code.OK);
+        assertThat(commit(topic("acme.b", 4), topic("acme.c", 4), topic("acme.d", 2), topic("other.a", 2000)))
+                .containsExactly(Code.OK, Code.OVER_QUOTA, Code.OK, Code.OK);
     }
 
     @Test
@@ -85,7 +101,9 @@ class TenantEditorTest {
         assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(Quota.GROUPS.builtIn());
         assertThat(tenants.limit("other", Quota.GROUPS)).isEqualTo(Quota.UNLIMITED);
 
-        commit(new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 5L)), new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, 7L)));
+        commit(
+                new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 5L)),
+                new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, 7L)));
         assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(7);
 
         commit(new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, -1L)));
@@ -99,7 +117,8 @@ class TenantEditorTest {
         lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
         assertThat(lagging.catalog().tenants().login("acme")).isNotNull();
 
-        assertThat(commit(new TenantCommand.Delete("acme", false), new TenantCommand.Delete("acme", true))).containsExactly(Code.INVALID, Code.OK);
+        assertThat(commit(new TenantCommand.Delete("acme", false), new TenantCommand.Delete("acme", true)))
+                .containsExactly(Code.INVALID, Code.OK);
         lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
 
         assertThat(lagging.catalog().tenants().login("acme")).isNull();

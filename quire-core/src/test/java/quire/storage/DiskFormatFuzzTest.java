@@ -1,21 +1,22 @@
 package quire.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.nio.ByteBuffer;
-import quire.model.ByteReader;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import java.util.List;
-import quire.model.MalformedException;
 import java.util.Objects;
-import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+import quire.model.ByteReader;
+import quire.model.MalformedException;
 
 /**
  * The target of {@code bin/fuzz disk}, and a replay of its seeds and findings. An input's first byte says what the rest
@@ -49,14 +50,20 @@ public class DiskFormatFuzzTest {
         workload.produceMix(80);
         sound = workload.disk().copy();
         List<byte[]> seeds = new ArrayList<>();
-        seeds.add(seed(CHECKPOINT, ByteBuffer.wrap(Objects.requireNonNull(CheckpointFiles.readNewest(sound, sound.list())).encode(List.of()))));
+        seeds.add(seed(
+                CHECKPOINT,
+                ByteBuffer.wrap(Objects.requireNonNull(CheckpointFiles.readNewest(sound, sound.list()))
+                        .encode(List.of()))));
         ByteBuffer block = ByteBuffer.allocate(IndexBlock.MAX_BYTES);
         IndexBlock.write(List.of(new IndexEntry(1, 2, 3, 4, 500, 6, 7, 800, 9, 0)), IndexBlock.LEAF, "run", 0, block);
         seeds.add(seed(INDEX_BLOCK, block.flip()));
         for (LogRecord.Kind kind : LogRecord.Kind.values()) {
-            seeds.add(seed(RECORD, LogRecord.startHeader(ByteBuffer.allocate(160), kind, 1).clear()));
+            seeds.add(seed(
+                    RECORD,
+                    LogRecord.startHeader(ByteBuffer.allocate(160), kind, 1).clear()));
         }
-        IntStream.range(0, sound.list().size()).forEach(file -> seeds.add(new byte[] {DAMAGE, (byte) file, 0, 20, 1, 2, 3, 4}));
+        IntStream.range(0, sound.list().size())
+                .forEach(file -> seeds.add(new byte[] {DAMAGE, (byte) file, 0, 20, 1, 2, 3, 4}));
         for (int i = 0; i < seeds.size(); i++) {
             Files.write(Path.of(folder[0], "seed-" + i), seeds.get(i));
         }
@@ -77,7 +84,10 @@ public class DiskFormatFuzzTest {
         }
         try {
             switch (input[0]) {
-                case CHECKPOINT -> Checkpoint.decode(new ByteReader(rest), null).replicas().forEach(Checkpoint.ReplicaImage::toHoldings);
+                case CHECKPOINT ->
+                    Checkpoint.decode(new ByteReader(rest), null)
+                            .replicas()
+                            .forEach(Checkpoint.ReplicaImage::toHoldings);
                 case INDEX_BLOCK -> readBlock(rest);
                 default -> readRecord(ByteBuffer.wrap(rest));
             }
@@ -112,7 +122,8 @@ public class DiskFormatFuzzTest {
         List<String> names = List.copyOf(disk.list().keySet());
         while (blows.remaining() >= BLOW_BYTES) {
             String name = names.get(Byte.toUnsignedInt(blows.get()) % names.size());
-            long position = Short.toUnsignedInt(blows.getShort()) % (Objects.requireNonNull(disk.list().get(name)) + 1);
+            long position = Short.toUnsignedInt(blows.getShort())
+                    % (Objects.requireNonNull(disk.list().get(name)) + 1);
             int bytes = blows.getInt();
             if (bytes == 0) {
                 disk.truncate(name, position);

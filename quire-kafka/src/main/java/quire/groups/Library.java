@@ -10,11 +10,11 @@ import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.GROUP_IN
 
 import com.yammer.metrics.core.MetricsRegistry;
 import java.util.Map;
-import org.apache.kafka.common.internals.Plugin;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;

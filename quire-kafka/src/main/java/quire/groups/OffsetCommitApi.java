@@ -1,7 +1,5 @@
 package quire.groups;
 
-import quire.kafka.Caller;
-
 import static quire.groups.Library.caller;
 
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import quire.broker.Broker;
 import quire.kafka.ApiHandler;
+import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.model.Topic;
 
@@ -50,7 +49,8 @@ final class OffsetCommitApi {
                 .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(request, Errors.forException(failure)));
         return unknown.isEmpty()
                 ? committed
-                : committed.thenCombine(broker.sync(), (response, synced) -> refuse(unknown, synced, response, context.caller()));
+                : committed.thenCombine(
+                        broker.sync(), (response, synced) -> refuse(unknown, synced, response, context.caller()));
     }
 
     /** Leaves in the request only partitions that the catalog has, with both the name and the id of their topics. */
@@ -80,7 +80,8 @@ final class OffsetCommitApi {
      * A partition that turns out to exist is refused too, with an error that clients retry. Writing it now could undo a
      * later commit that didn't have to wait.
      */
-    private OffsetCommitResponseData refuse(List<Unknown> unknown, boolean synced, OffsetCommitResponseData response, Caller caller) {
+    private OffsetCommitResponseData refuse(
+            List<Unknown> unknown, boolean synced, OffsetCommitResponseData response, Caller caller) {
         Map<TopicRef, OffsetCommitResponseTopic> answers = new HashMap<>();
         boolean byId = unknown.getFirst().topic().isById();
         for (OffsetCommitResponseTopic answer : response.topics()) {

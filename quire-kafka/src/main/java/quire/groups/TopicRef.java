@@ -1,11 +1,10 @@
 package quire.groups;
 
-import quire.kafka.Caller;
-
 import java.util.UUID;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
 import quire.model.Catalog;
 import quire.model.Topic;
 
@@ -21,9 +20,10 @@ record TopicRef(String name, Uuid id) {
 
     @Nullable
     Topic in(Catalog catalog, Caller caller) {
-return caller.see(isById()
-                ? catalog.topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()))
-                : catalog.topic(name));
+        return caller.see(
+                isById()
+                        ? catalog.topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()))
+                        : catalog.topic(name));
     }
 
     /** Why a partition of this topic is not in the catalog, or NONE if it is. */

@@ -32,10 +32,10 @@ public record ApiHandler(
     }
 
     public ApiHandler withAction(Action<ApiMessage> replacement) {
-return new ApiHandler(key, minVersion, maxVersion, maxFrameBytes, replacement);
-}
+        return new ApiHandler(key, minVersion, maxVersion, maxFrameBytes, replacement);
+    }
 
-public ApiHandler versions(int min, int max) {
+    public ApiHandler versions(int min, int max) {
         return new ApiHandler(key, (short) min, (short) max, maxFrameBytes, action);
     }
 }

@@ -1,8 +1,8 @@
 package quire.kafka;
 
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
-import quire.model.Login;
 import org.jspecify.annotations.Nullable;
+import quire.model.Login;
 import quire.model.Tenant;
 import quire.model.Topic;
 

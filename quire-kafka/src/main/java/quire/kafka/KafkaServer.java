@@ -1,42 +1,41 @@
 package quire.kafka;
 
-import quire.kafka.quota.Accounts;
-import quire.kafka.quota.Allowance;
-import quire.kafka.quota.GroupQuota;
-import quire.kafka.auth.Lobby;
-import org.jspecify.annotations.Nullable;
-import quire.kafka.auth.Policy;
-import quire.security.Tls;
-import quire.kafka.net.Visitor;
-
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.Standing;
 import quire.kafka.admin.ConfigAdmin;
 import quire.kafka.admin.LogAdmin;
 import quire.kafka.admin.TopicAdmin;
+import quire.kafka.auth.Lobby;
+import quire.kafka.auth.Policy;
 import quire.kafka.cluster.Directory;
 import quire.kafka.fetch.FetchApi;
 import quire.kafka.net.ClientPort;
 import quire.kafka.net.Route;
 import quire.kafka.net.Routes;
+import quire.kafka.net.Visitor;
 import quire.kafka.produce.ProduceApi;
 import quire.kafka.produce.ProducerIdApi;
 import quire.kafka.query.ClusterApis;
 import quire.kafka.query.MetadataApi;
 import quire.kafka.query.OffsetApis;
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.Allowance;
+import quire.kafka.quota.GroupQuota;
+import quire.security.Tls;
 
 /** Serves Kafka clients on behalf of one node. */
 public final class KafkaServer implements AutoCloseable {
     private final ClientPort port;
     private final FetchApi fetch;
-private final Accounts accounts;
+    private final Accounts accounts;
 
     private KafkaServer(ClientPort port, FetchApi fetch, Accounts accounts) {
-this.accounts = accounts;
+        this.accounts = accounts;
         this.port = port;
         this.fetch = fetch;
     }
@@ -47,11 +46,15 @@ this.accounts = accounts;
      * @throws IOException with a one-line message, if the port can't be bound
      */
     public static KafkaServer start(
-            KafkaConfig config, Broker broker, Supplier<QuorumView> quorum, List<ApiHandler> extraHandlers, @Nullable Tls tls)
+            KafkaConfig config,
+            Broker broker,
+            Supplier<QuorumView> quorum,
+            List<ApiHandler> extraHandlers,
+            @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, () -> broker.standing().admitsClients(), config.restNanos());
         Directory directory = new Directory(broker);
-Accounts accounts = new Accounts(broker);
+        Accounts accounts = new Accounts(broker);
         TopicAdmin topics = new TopicAdmin(directory, config);
         FetchApi fetch = new FetchApi(directory, port.loops(), config.memoryBytes());
 
@@ -62,8 +65,12 @@ Accounts accounts = new Accounts(broker);
         handlers.addAll(topics.handlers());
         handlers.addAll(new ConfigAdmin(directory, config).handlers());
         handlers.addAll(new LogAdmin(directory).handlers());
-        List<Route> routes = Policy.guard(List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)), handlers);
-port.open(tls == null ? trusting(new Routes(routes), accounts) : new Lobby(tls, directory.catalog().tenants(), accounts, routes));
+        List<Route> routes = Policy.guard(
+                List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)), handlers);
+        port.open(
+                tls == null
+                        ? trusting(new Routes(routes), accounts)
+                        : new Lobby(tls, directory.catalog().tenants(), accounts, routes));
         broker.listen(fetch);
         broker.listen(new Broker.Listener() {
             @Override
@@ -74,15 +81,15 @@ port.open(tls == null ? trusting(new Routes(routes), accounts) : new Lobby(tls, 
             }
         });
         return new KafkaServer(port, fetch, accounts);
-}
+    }
 
-private static Visitor.Reception trusting(Routes routes, Accounts accounts) {
-return _ -> new Visitor.Trusted(routes, new Allowance(accounts));
-}
+    private static Visitor.Reception trusting(Routes routes, Accounts accounts) {
+        return _ -> new Visitor.Trusted(routes, new Allowance(accounts));
+    }
 
-public Accounts accounts() {
-return accounts;
-}
+    public Accounts accounts() {
+        return accounts;
+    }
 
     public KafkaStats stats() {
         return port.stats(fetch.parkedFetches());

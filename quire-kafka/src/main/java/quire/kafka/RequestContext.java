@@ -19,10 +19,10 @@ public record RequestContext(
         Executor executor,
         Executor background) {
     public Caller caller() {
-return Caller.of(principal);
-}
+        return Caller.of(principal);
+    }
 
-public short version() {
+    public short version() {
         return header.apiVersion();
     }
 }

@@ -25,7 +25,11 @@ public final class Audit {
             return;
         }
         REFUSALS.spend(1, REFUSALS_PER_SECOND, now);
-        record(who, from, action, "refused: " + reason + (unrecorded > 0 ? " (after " + unrecorded + " unrecorded refusals)" : ""));
+        record(
+                who,
+                from,
+                action,
+                "refused: " + reason + (unrecorded > 0 ? " (after " + unrecorded + " unrecorded refusals)" : ""));
         unrecorded = 0;
     }
 

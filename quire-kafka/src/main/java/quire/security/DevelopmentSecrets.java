@@ -1,13 +1,14 @@
 package quire.security;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.security.KeyStore;
-import java.util.List;
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Fills a security folder for nodes on this machine. The JDK can sign certificates only through its keytool. */
 public final class DevelopmentSecrets {
@@ -23,12 +24,18 @@ public final class DevelopmentSecrets {
         Path file = scratch.resolve("keys.p12");
         try {
             generate(file, "-alias ca -dname CN=quire-development-authority -ext bc:c -ext ku:c=keyCertSign");
-            generate(file, "-alias node -signer ca -dname CN=quire-node -ext san=dns:localhost,ip:127.0.0.1 -ext eku=serverAuth,clientAuth");
+            generate(
+                    file,
+                    "-alias node -signer ca -dname CN=quire-node -ext san=dns:localhost,ip:127.0.0.1 -ext eku=serverAuth,clientAuth");
             KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
             byte[] key = store.getKey("node", STORE_PASSWORD.toCharArray()).getEncoded();
             Secrets.writePrivately(folder.resolve(Secrets.NODE_KEY), Pem.encode("PRIVATE KEY", key));
-            Files.writeString(folder.resolve(Secrets.NODE_CHAIN), Pem.encode("CERTIFICATE", store.getCertificate("node").getEncoded()));
-            Files.writeString(folder.resolve(Secrets.AUTHORITIES), Pem.encode("CERTIFICATE", store.getCertificate("ca").getEncoded()));
+            Files.writeString(
+                    folder.resolve(Secrets.NODE_CHAIN),
+                    Pem.encode("CERTIFICATE", store.getCertificate("node").getEncoded()));
+            Files.writeString(
+                    folder.resolve(Secrets.AUTHORITIES),
+                    Pem.encode("CERTIFICATE", store.getCertificate("ca").getEncoded()));
         } catch (GeneralSecurityException e) {
             throw new IOException("can't read what keytool made: " + e, e);
         } finally {
@@ -38,8 +45,11 @@ public final class DevelopmentSecrets {
     }
 
     private static void generate(Path store, String options) throws IOException {
-        var command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", store.toString()));
-        command.addAll(List.of(("-genkeypair -keyalg EC -groupname secp256r1 -startdate -1d -validity 825 -storepass " + STORE_PASSWORD + " " + options).split(" ")));
+        var command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", store.toString()));
+        command.addAll(List.of(("-genkeypair -keyalg EC -groupname secp256r1 -startdate -1d -validity 825 -storepass "
+                        + STORE_PASSWORD + " " + options)
+                .split(" ")));
         Process keytool = new ProcessBuilder(command).redirectErrorStream(true).start();
         String output = new String(keytool.getInputStream().readAllBytes(), UTF_8);
         if (keytool.onExit().join().exitValue() != 0) {

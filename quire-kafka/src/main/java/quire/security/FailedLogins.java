@@ -2,9 +2,9 @@ package quire.security;
 
 import java.net.InetAddress;
 import java.util.LinkedHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits guessing. Failures count against an address, and more tightly against one login from that address. They never

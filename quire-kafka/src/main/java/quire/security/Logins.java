@@ -1,10 +1,10 @@
 package quire.security;
 
-import java.util.HexFormat;
 import java.net.InetAddress;
-import quire.model.Login;
-import org.jspecify.annotations.Nullable;
+import java.util.HexFormat;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quire.model.Login;
 import quire.model.Tenant;
 import quire.model.Tenants;
 
@@ -54,7 +54,11 @@ public final class Logins {
         }
         failures.record(from, claim.name(), System.nanoTime());
         // What isn't a login's name may be a password in the wrong box.
-        Audit.refusal(claim.login() == null ? "an unknown login" : claim.name(), from.getHostAddress(), "log in", "wrong password");
+        Audit.refusal(
+                claim.login() == null ? "an unknown login" : claim.name(),
+                from.getHostAddress(),
+                "log in",
+                "wrong password");
         return Verdict.WRONG;
     }
 
@@ -64,6 +68,8 @@ public final class Logins {
     }
 
     private @Nullable Login find(String name) {
-        return Login.tenantOf(name).equals(Tenant.OPERATOR) ? tls.secrets().operators.get(name) : tenants.login(name);
+        return Login.tenantOf(name).equals(Tenant.OPERATOR)
+                ? tls.secrets().operators.get(name)
+                : tenants.login(name);
     }
 }

@@ -1,24 +1,25 @@
 package quire.security;
 
-import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
-import java.security.GeneralSecurityException;
-import java.io.IOException;
-import java.security.KeyFactory;
-import javax.net.ssl.KeyManagerFactory;
-import java.security.KeyStore;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.regex.Pattern;
-import java.security.PrivateKey;
+import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import java.security.Signature;
 import javax.net.ssl.TrustManagerFactory;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Turns PEM text into TLS contexts, and back. */
 public final class Pem {
@@ -39,10 +40,12 @@ public final class Pem {
         return context;
     }
 
-    static SSLContext context(String chain, String key, String authorities) throws GeneralSecurityException, IOException {
+    static SSLContext context(String chain, String key, String authorities)
+            throws GeneralSecurityException, IOException {
         List<Certificate> certificates = certificates(chain);
         KeyStore store = emptyStore();
-        store.setKeyEntry("own", keyFor(certificates.getFirst(), key), NO_PASSWORD, certificates.toArray(Certificate[]::new));
+        store.setKeyEntry(
+                "own", keyFor(certificates.getFirst(), key), NO_PASSWORD, certificates.toArray(Certificate[]::new));
         var keys = KeyManagerFactory.getInstance("SunX509");
         keys.init(store, NO_PASSWORD);
         SSLContext context = SSLContext.getInstance("TLS");
@@ -67,7 +70,8 @@ public final class Pem {
     }
 
     private static List<Certificate> certificates(String text) throws GeneralSecurityException {
-        var found = CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(text.getBytes(UTF_8)));
+        var found = CertificateFactory.getInstance("X.509")
+                .generateCertificates(new ByteArrayInputStream(text.getBytes(UTF_8)));
         if (found.isEmpty()) {
             throw new GeneralSecurityException("a file that should hold certificates has none");
         }
@@ -79,7 +83,8 @@ public final class Pem {
         Matcher found = KEY.matcher(text);
         String algorithm = certificate.getPublicKey().getAlgorithm();
         if (!found.find() || !SIGNATURES.containsKey(algorithm)) {
-            throw new GeneralSecurityException("a key must be RSA, EC or EdDSA, in unencrypted PKCS #8 (BEGIN PRIVATE KEY)");
+            throw new GeneralSecurityException(
+                    "a key must be RSA, EC or EdDSA, in unencrypted PKCS #8 (BEGIN PRIVATE KEY)");
         }
         PrivateKey key = KeyFactory.getInstance(algorithm)
                 .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(found.group(1))));

@@ -1,12 +1,13 @@
 package quire.security;
 
-import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import java.security.MessageDigest;
-import javax.crypto.spec.PBEKeySpec;
-import javax.crypto.SecretKeyFactory;
-import javax.crypto.spec.SecretKeySpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.SecretKeyFactory;
+import javax.crypto.spec.PBEKeySpec;
+import javax.crypto.spec.SecretKeySpec;
 
 /** The arithmetic of RFC 5802, for the two hashes that Kafka clients have. */
 public enum Scram {

@@ -1,19 +1,20 @@
 package quire.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
-import quire.model.Login;
 import java.util.Map;
-import java.nio.file.Path;
-import javax.net.ssl.SSLContext;
 import java.util.SortedMap;
-import java.nio.file.StandardCopyOption;
-import quire.model.Tenant;
 import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import javax.net.ssl.SSLContext;
+import quire.model.Login;
+import quire.model.Tenant;
 
 /**
  * What a node's security folder held at one moment. Operators' logins are here rather than in the catalog, so that they
@@ -49,14 +50,19 @@ public final class Secrets {
             forClients = files.containsKey(PUBLIC_CHAIN)
                     ? Pem.context(file(PUBLIC_CHAIN), file(PUBLIC_KEY), file(AUTHORITIES))
                     : forNodes;
-            file(OPERATORS).lines().map(String::strip).filter(line -> !line.isEmpty() && !line.startsWith("#")).forEach(this::addOperator);
+            file(OPERATORS)
+                    .lines()
+                    .map(String::strip)
+                    .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                    .forEach(this::addOperator);
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
         if (operators.isEmpty()) {
             throw new IOException(OPERATORS + " lists nobody; `quire operator add` adds a login");
         }
-        decoySecret = Scram.SHA_256.hash(operators.firstEntry().getValue().verifier().getBytes(UTF_8));
+        decoySecret =
+                Scram.SHA_256.hash(operators.firstEntry().getValue().verifier().getBytes(UTF_8));
     }
 
     static Map<String, String> readFiles(Path folder) throws IOException {
@@ -82,8 +88,11 @@ public final class Secrets {
 
     private void addOperator(String line) {
         String[] parts = line.split(":", 2);
-        if (parts.length < 2 || !Login.isLegalName(parts[0]) || !Login.tenantOf(parts[0]).equals(Tenant.OPERATOR)) {
-            throw new IllegalArgumentException(OPERATORS + " takes lines of operator:VERIFIER or operator.NAME:VERIFIER");
+        if (parts.length < 2
+                || !Login.isLegalName(parts[0])
+                || !Login.tenantOf(parts[0]).equals(Tenant.OPERATOR)) {
+            throw new IllegalArgumentException(
+                    OPERATORS + " takes lines of operator:VERIFIER or operator.NAME:VERIFIER");
         }
         operators.put(parts[0], new Login(parts[0], Verifier.decode(parts[1]).encode()));
     }

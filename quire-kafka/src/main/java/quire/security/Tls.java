@@ -1,29 +1,28 @@
 package quire.security;
 
-import java.util.Objects;
-
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
-import java.util.concurrent.ScheduledExecutorService;
-import java.net.Socket;
-import io.netty.handler.ssl.SslHandler;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Secures a node's connections with whatever its security folder holds now. New files take effect within seconds, for
@@ -74,7 +73,10 @@ public final class Tls implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             if (!lastComplaint.equals(e.toString())) {
                 lastComplaint = e.toString();
-                LOG.warn("Keeping the old certificates and operators, since {} can't be used: {}", folder, e.getMessage());
+                LOG.warn(
+                        "Keeping the old certificates and operators, since {} can't be used: {}",
+                        folder,
+                        e.getMessage());
             }
         }
     }
@@ -148,7 +150,9 @@ public final class Tls implements AutoCloseable {
         SSLEngine engine = context.createSSLEngine();
         engine.setUseClientMode(false);
         engine.setEnabledProtocols(MODERN);
-        engine.setEnabledCipherSuites(Stream.of(engine.getEnabledCipherSuites()).filter(suite -> !suite.contains("CBC") && !suite.contains("_DHE_")).toArray(String[]::new));
+        engine.setEnabledCipherSuites(Stream.of(engine.getEnabledCipherSuites())
+                .filter(suite -> !suite.contains("CBC") && !suite.contains("_DHE_"))
+                .toArray(String[]::new));
         return engine;
     }
 
@@ -160,7 +164,8 @@ public final class Tls implements AutoCloseable {
     }
 
     private static ScheduledExecutorService threads(String name, int count) {
-        return Executors.newScheduledThreadPool(count, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+        return Executors.newScheduledThreadPool(
+                count, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
     }
 
     private static final class Handler extends SslHandler {
@@ -186,10 +191,11 @@ public final class Tls implements AutoCloseable {
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
             // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
             Throwable root = Objects.requireNonNullElse(cause.getCause(), cause);
-boolean handshake = root instanceof SSLHandshakeException;
-String reason = handshake ? root.getMessage() : root.getClass().getSimpleName();
+            boolean handshake = root instanceof SSLHandshakeException;
+            String reason = handshake ? root.getMessage() : root.getClass().getSimpleName();
             if (betweenNodes && handshake) {
-                Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", "" + reason);
+                Audit.refusal(
+                        "a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", "" + reason);
             } else {
                 LOG.debug("TLS with {} failed: {}", context.channel().remoteAddress(), reason);
             }

@@ -1,11 +1,11 @@
 package quire.security;
 
-import java.util.Arrays;
-import java.util.Base64;
 import java.nio.ByteBuffer;
-import java.util.HexFormat;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.HexFormat;
 
 /**
  * Checks a password, or a SCRAM proof of it, and reveals neither. It is kept as Base64 of this, big-endian:
@@ -85,7 +85,8 @@ public final class Verifier {
 
     public boolean acceptsPassword(String password) {
         Scram scram = Scram.SHA_256;
-        return MessageDigest.isEqual(key(scram, 0), scram.storedKey(scram.saltedPassword(password, salt(), iterations())));
+        return MessageDigest.isEqual(
+                key(scram, 0), scram.storedKey(scram.saltedPassword(password, salt(), iterations())));
     }
 
     public boolean acceptsProof(Scram scram, String transcript, byte[] proof) {

@@ -1,47 +1,47 @@
 package quire.kafka;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.apache.kafka.common.record.internal.BaseRecords;
-import quire.kafka.batch.BatchValidator;
-import quire.model.Batches;
-import java.nio.ByteBuffer;
-import quire.kafka.net.Codec;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.CreatePartitionsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.FetchRequestData;
-import java.nio.file.Files;
-import java.io.IOException;
-import quire.kafka.batch.Inflation;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import org.apache.kafka.common.message.ProduceRequestData;
-import quire.model.Quota;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.message.SaslAuthenticateRequestData;
-import org.apache.kafka.common.message.SaslHandshakeRequestData;
-import java.util.stream.Stream;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import quire.model.Topic;
-import java.io.UncheckedIOException;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quire.kafka.batch.BatchValidator;
+import quire.kafka.batch.Inflation;
+import quire.kafka.net.Codec;
+import quire.model.Batches;
+import quire.model.Quota;
+import quire.model.Topic;
 
 /**
  * The target of {@code bin/fuzz client}, and a replay of its seeds and findings. An input is one request without its
@@ -71,25 +71,30 @@ public class ClientProtocolFuzzTest {
 
     /** Writes the seeds into the folder that is named. */
     public static void fuzzerInitialize(String[] folder) throws IOException {
-        try (var server = new SecureServer(); RawClient client = server.connect()) {
+        try (var server = new SecureServer();
+                RawClient client = server.connect()) {
             var target = Trespasses.Target.of(server.broker.createTopic("acme.orders", 2), "acme.group");
             client.send(new ApiVersionsRequestData(), 3);
             List<byte[]> frames = new ArrayList<>();
             for (var api : client.receive(ApiVersionsResponseData.class).apiKeys()) {
                 ApiKeys key = ApiKeys.forId(api.apiKey());
-                for (int version = Math.max(api.minVersion(), key.oldestVersion()); version <= api.maxVersion(); version++) {
+                for (int version = Math.max(api.minVersion(), key.oldestVersion());
+                        version <= api.maxVersion();
+                        version++) {
                     frames.add(client.frame(Trespasses.request(key, target, version), version));
                 }
             }
             for (String codec : List.of("gzip", "snappy", "lz4", "zstd")) {
-                var records = MemoryRecords.withRecords(Compression.of(codec).build(), Requests.records("one", "two".repeat(50)));
+                var records = MemoryRecords.withRecords(
+                        Compression.of(codec).build(), Requests.records("one", "two".repeat(50)));
                 frames.add(client.frame(Requests.produce("acme.orders", 0, records), Requests.PRODUCE_BY_NAME));
             }
             for (String message : List.of("n,,n=acme,r=nonce", "c=biws,r=nonce,p=AAAA")) {
                 frames.add(client.frame(new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)), 1));
             }
             for (int i = 0; i < frames.size(); i++) {
-                Files.write(Path.of(folder[0], "seed-" + i), Arrays.copyOfRange(frames.get(i), 4, frames.get(i).length));
+                Files.write(
+                        Path.of(folder[0], "seed-" + i), Arrays.copyOfRange(frames.get(i), 4, frames.get(i).length));
             }
         }
     }
@@ -106,7 +111,8 @@ public class ClientProtocolFuzzTest {
         } catch (RuntimeException _) {
             return; // The connection would be closed.
         } finally {
-            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(FIXED_BYTES + (long) BYTES_PER_BYTE * input.length);
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before)
+                    .isLessThan(FIXED_BYTES + (long) BYTES_PER_BYTE * input.length);
         }
         if (request instanceof ProduceRequestData produce) {
             produce.topicData().forEach(topic -> topic.partitionData().forEach(data -> validate(data.records())));
@@ -143,7 +149,8 @@ public class ClientProtocolFuzzTest {
     private static boolean isLongWork(ApiMessage request) {
         return switch (request) {
             case JoinGroupRequestData _, SyncGroupRequestData _ -> true;
-            case CreateTopicsRequestData create -> create.topics().stream().anyMatch(topic -> topic.numPartitions() > 50);
+            case CreateTopicsRequestData create ->
+                create.topics().stream().anyMatch(topic -> topic.numPartitions() > 50);
             case CreatePartitionsRequestData grow -> grow.topics().stream().anyMatch(topic -> topic.count() > 50);
             default -> false;
         };
@@ -190,7 +197,9 @@ public class ClientProtocolFuzzTest {
                 client.receiveFrame();
                 hangUp();
             } else {
-                assertThat(SecureServer.errorsIn(client.receive(ApiMessage.class))).as("%s", request).doesNotContain(Errors.UNKNOWN_SERVER_ERROR);
+                assertThat(SecureServer.errorsIn(client.receive(ApiMessage.class)))
+                        .as("%s", request)
+                        .doesNotContain(Errors.UNKNOWN_SERVER_ERROR);
             }
         } catch (UncheckedIOException e) {
             assertThat(e.getCause()).as("%s", request).isNotInstanceOf(SocketTimeoutException.class);

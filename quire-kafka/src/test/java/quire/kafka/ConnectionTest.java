@@ -277,8 +277,8 @@ class ConnectionTest {
     void aPortInUseIsReportedInOneLine() {
         var config = KafkaConfig.defaults("127.0.0.1", node.port);
 
-        assertThatThrownBy(() ->
-                        KafkaServer.start(config, node.broker, () -> new QuorumView(1, 1, 1, Map.of()), List.of(), null))
+        assertThatThrownBy(() -> KafkaServer.start(
+                        config, node.broker, () -> new QuorumView(1, 1, 1, Map.of()), List.of(), null))
                 .isInstanceOf(IOException.class)
                 .hasMessageMatching("cannot listen for clients on 127.0.0.1:" + node.port + ": .*in use");
     }

@@ -1,44 +1,50 @@
 package quire.kafka;
 
-import org.junit.jupiter.api.AfterEach;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quire.kafka.SecureServer.errorsIn;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
-import java.util.ArrayList;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.DescribeAclsRequestData;
 import org.apache.kafka.common.message.DescribeAclsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import quire.kafka.cluster.Directory;
-import java.util.EnumSet;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
-import java.io.IOException;
-import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
-import java.util.Map;
 import org.apache.kafka.common.message.MetadataRequestData;
-import java.util.Objects;
-import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import quire.model.Topic;
-import org.apache.kafka.common.Uuid;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import quire.kafka.Trespasses.Target;
-import static quire.kafka.SecureServer.errorsIn;
+import quire.kafka.cluster.Directory;
+import quire.model.Topic;
 
 /** Mallory has a login of her own, and goes after acme's topic and group. */
 class IsolationTest {
-    private static final Set<Errors> REFUSALS = EnumSet.of(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED, Errors.CLUSTER_AUTHORIZATION_FAILED, Errors.UNKNOWN_TOPIC_ID, Errors.ILLEGAL_SASL_STATE);
+    private static final Set<Errors> REFUSALS = EnumSet.of(
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            Errors.GROUP_AUTHORIZATION_FAILED,
+            Errors.CLUSTER_AUTHORIZATION_FAILED,
+            Errors.UNKNOWN_TOPIC_ID,
+            Errors.ILLEGAL_SASL_STATE);
 
     /** These name nothing, so there is nothing to refuse; their answers must only leave acme out. */
-    private static final Set<ApiKeys> HARMLESS = EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.INIT_PRODUCER_ID, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS);
+    private static final Set<ApiKeys> HARMLESS =
+            EnumSet.of(ApiKeys.API_VERSIONS, ApiKeys.INIT_PRODUCER_ID, ApiKeys.DESCRIBE_CLUSTER, ApiKeys.LIST_GROUPS);
 
     private final SecureServer node = new SecureServer();
     private final Topic orders = node.broker.createTopic("acme.orders", 1);
@@ -49,7 +55,8 @@ class IsolationTest {
     private final Target imagined = new Target("acme.nosuch", new Uuid(7, 999), "acme.nogroup");
 
     IsolationTest() throws IOException {
-        assertThat(Requests.write(acme, "acme.orders", 0, Requests.batch("secret"))).isEqualTo(Errors.NONE);
+        assertThat(Requests.write(acme, "acme.orders", 0, Requests.batch("secret")))
+                .isEqualTo(Errors.NONE);
         assertThat(SecureServer.commit(acme, real.group(), orders)).isEmpty();
         assertThat(SecureServer.commit(mallory, "mallory.own", loot)).isEmpty();
     }
@@ -66,7 +73,9 @@ class IsolationTest {
         mallory.send(new ApiVersionsRequestData(), 3);
         for (var api : mallory.receive(ApiVersionsResponseData.class).apiKeys()) {
             ApiKeys key = ApiKeys.forId(api.apiKey());
-            for (int version = Math.max(api.minVersion(), key.oldestVersion()); version <= api.maxVersion(); version++) {
+            for (int version = Math.max(api.minVersion(), key.oldestVersion());
+                    version <= api.maxVersion();
+                    version++) {
                 if (HARMLESS.contains(key)) {
                     ApiMessage answer = ask(key, real, version);
                     assertThat(answer.toString()).doesNotContain("acme");
@@ -77,15 +86,28 @@ class IsolationTest {
         }
 
         assertThat(node.broker.cluster().catalog().topicsOf("acme")).containsExactly(orders);
-        assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class))).containsExactly("secret");
-        assertThat(acme.call(Trespasses.request(ApiKeys.OFFSET_FETCH, real, 10), ApiMessage.class).toString()).contains("committedOffset=1");
+        assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class)))
+                .containsExactly("secret");
+        assertThat(acme.call(Trespasses.request(ApiKeys.OFFSET_FETCH, real, 10), ApiMessage.class)
+                        .toString())
+                .contains("committedOffset=1");
     }
 
     @Test
     void herOwnGroupIsNoWayToHisTopic() {
-        for (ApiKeys key : List.of(ApiKeys.JOIN_GROUP, ApiKeys.SYNC_GROUP, ApiKeys.CONSUMER_GROUP_HEARTBEAT, ApiKeys.OFFSET_COMMIT, ApiKeys.OFFSET_FETCH, ApiKeys.OFFSET_DELETE)) {
+        for (ApiKeys key : List.of(
+                ApiKeys.JOIN_GROUP,
+                ApiKeys.SYNC_GROUP,
+                ApiKeys.CONSUMER_GROUP_HEARTBEAT,
+                ApiKeys.OFFSET_COMMIT,
+                ApiKeys.OFFSET_FETCH,
+                ApiKeys.OFFSET_DELETE)) {
             for (int version = key.oldestVersion(); version <= key.latestVersion(false); version++) {
-                assertRefusedAlike(key, version, new Target(real.topic(), real.id(), "mallory.own"), new Target(imagined.topic(), imagined.id(), "mallory.own"));
+                assertRefusedAlike(
+                        key,
+                        version,
+                        new Target(real.topic(), real.id(), "mallory.own"),
+                        new Target(imagined.topic(), imagined.id(), "mallory.own"));
             }
         }
     }
@@ -96,9 +118,12 @@ class IsolationTest {
         mallory.send(new ApiVersionsRequestData(), 3);
         for (var api : mallory.receive(ApiVersionsResponseData.class).apiKeys()) {
             ApiKeys key = ApiKeys.forId(api.apiKey());
-            if (!Set.of(ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE, ApiKeys.DESCRIBE_QUORUM).contains(key)) {
+            if (!Set.of(ApiKeys.SASL_HANDSHAKE, ApiKeys.SASL_AUTHENTICATE, ApiKeys.DESCRIBE_QUORUM)
+                    .contains(key)) {
                 Target own = Target.of(node.broker.createTopic("mallory." + key, 1), "mallory." + key);
-                assertThat(errorsIn(ask(key, own, api.maxVersion()))).as(key.name).doesNotContainAnyElementsOf(REFUSALS);
+                assertThat(errorsIn(ask(key, own, api.maxVersion())))
+                        .as(key.name)
+                        .doesNotContainAnyElementsOf(REFUSALS);
             }
         }
     }
@@ -106,9 +131,16 @@ class IsolationTest {
     @Test
     void listingsShowHerOnlyHerOwnAndAnOperatorEverything() {
         try (RawClient operator = node.connectAs("operator")) {
-            for (ApiMessage all : List.of(new MetadataRequestData().setTopics(null), new DescribeLogDirsRequestData().setTopics(null), new ListGroupsRequestData())) {
-                TestServer.await("every shard has loaded", () -> errorsIn(operator.call(all, ApiMessage.class)).isEmpty());
-                assertThat(mallory.call(all, ApiMessage.class).toString()).contains("mallory.").doesNotContain("acme", "__consumer");
+            for (ApiMessage all : List.of(
+                    new MetadataRequestData().setTopics(null),
+                    new DescribeLogDirsRequestData().setTopics(null),
+                    new ListGroupsRequestData())) {
+                TestServer.await(
+                        "every shard has loaded",
+                        () -> errorsIn(operator.call(all, ApiMessage.class)).isEmpty());
+                assertThat(mallory.call(all, ApiMessage.class).toString())
+                        .contains("mallory.")
+                        .doesNotContain("acme", "__consumer");
                 assertThat(operator.call(all, ApiMessage.class).toString()).contains("mallory.", "acme.");
             }
         }
@@ -116,7 +148,12 @@ class IsolationTest {
 
     @Test
     void aPatternMatchesOnlyHerOwnTopics() {
-        var heartbeat = new ConsumerGroupHeartbeatRequestData().setGroupId("mallory.own").setMemberId("m").setRebalanceTimeoutMs(10_000).setTopicPartitions(List.of()).setSubscribedTopicRegex(".*");
+        var heartbeat = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId("mallory.own")
+                .setMemberId("m")
+                .setRebalanceTimeoutMs(10_000)
+                .setTopicPartitions(List.of())
+                .setSubscribedTopicRegex(".*");
         var assigned = new ArrayList<Uuid>();
         TestServer.await("the pattern is resolved", () -> {
             var reply = mallory.call(heartbeat, ConsumerGroupHeartbeatResponseData.class);
@@ -131,7 +168,8 @@ class IsolationTest {
 
     @Test
     void hisFetchSessionDoesNotExistForHer() {
-        int session = acme.call(Requests.fetch(orders, 0).setSessionEpoch(0), FetchResponseData.class).sessionId();
+        int session = acme.call(Requests.fetch(orders, 0).setSessionEpoch(0), FetchResponseData.class)
+                .sessionId();
         var next = new FetchRequestData().setSessionId(session).setSessionEpoch(1);
 
         assertThat(errorsIn(mallory.call(next, ApiMessage.class))).containsExactly(Errors.FETCH_SESSION_ID_NOT_FOUND);
@@ -145,22 +183,32 @@ class IsolationTest {
         try (RawClient client = node.connectAs("default")) {
             for (int version : List.of(12, 17)) {
                 client.send(Trespasses.request(ApiKeys.FETCH, Target.of(internal, ""), version), version);
-                assertThat(errorsIn(client.receive(ApiMessage.class))).isNotEmpty().isSubsetOf(REFUSALS);
+                assertThat(errorsIn(client.receive(ApiMessage.class)))
+                        .isNotEmpty()
+                        .isSubsetOf(REFUSALS);
             }
         }
     }
 
     @Test
     void aServerWithAnApiThatHasNoRuleDoesNotStart() {
-        var unruled = ApiHandler.of(ApiKeys.DESCRIBE_ACLS, DescribeAclsRequestData.class, 1024, (_, _) -> completedFuture(new DescribeAclsResponseData()));
-        assertThatThrownBy(() -> quire.kafka.auth.Policy.guard(List.of(), List.of(unruled))).hasMessageContaining("until it has a rule");
+        var unruled = ApiHandler.of(
+                ApiKeys.DESCRIBE_ACLS,
+                DescribeAclsRequestData.class,
+                1024,
+                (_, _) -> completedFuture(new DescribeAclsResponseData()));
+        assertThatThrownBy(() -> quire.kafka.auth.Policy.guard(List.of(), List.of(unruled)))
+                .hasMessageContaining("until it has a rule");
     }
 
     private void assertRefusedAlike(ApiKeys key, int version, Target existing, Target missing) {
         ApiMessage answer = ask(key, existing, version);
         // The first versions of DescribeLogDirs have nowhere to put the error, and just list nothing.
         if (key != ApiKeys.DESCRIBE_LOG_DIRS || version >= 3) {
-            assertThat(errorsIn(answer)).as("%s version %d", key, version).isNotEmpty().isSubsetOf(REFUSALS);
+            assertThat(errorsIn(answer))
+                    .as("%s version %d", key, version)
+                    .isNotEmpty()
+                    .isSubsetOf(REFUSALS);
         }
         assertThat(masked(answer, existing)).isEqualTo(masked(ask(key, missing, version), missing));
     }
@@ -175,6 +223,9 @@ class IsolationTest {
     }
 
     private static String masked(ApiMessage answer, Target target) {
-        return answer.toString().replace(target.topic(), "TOPIC").replace(target.group(), "GROUP").replace(target.id().toString(), "ID");
+        return answer.toString()
+                .replace(target.topic(), "TOPIC")
+                .replace(target.group(), "GROUP")
+                .replace(target.id().toString(), "ID");
     }
 }

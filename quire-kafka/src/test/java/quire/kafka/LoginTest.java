@@ -1,30 +1,30 @@
 package quire.kafka;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterEach;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.nio.ByteBuffer;
-import quire.model.Change;
-import org.apache.kafka.common.protocol.Errors;
-import java.io.IOException;
-import quire.model.Login;
-import java.util.Map;
-import org.apache.kafka.common.message.MetadataRequestData;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.message.SaslAuthenticateRequestData;
-import org.apache.kafka.common.errors.SaslAuthenticationException;
-import quire.model.Tenant;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import quire.security.Verifier;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import static quire.kafka.SecureServer.PASSWORD;
 import static quire.kafka.SecureServer.logIn;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Change;
+import quire.model.Login;
+import quire.model.Tenant;
+import quire.security.Verifier;
 
 class LoginTest {
     private final SecureServer node = new SecureServer();
@@ -45,7 +45,8 @@ class LoginTest {
         try (Admin admin = Admin.create(settings)) {
             assertThat(admin.listTopics().names().get()).containsExactly("acme.orders");
         }
-        settings.computeIfPresent("sasl.jaas.config", (_, line) -> line.toString().replace("horse", "house"));
+        settings.computeIfPresent(
+                "sasl.jaas.config", (_, line) -> line.toString().replace("horse", "house"));
         try (Admin admin = Admin.create(settings)) {
             assertThatThrownBy(admin.listTopics().names()::get).hasCauseInstanceOf(SaslAuthenticationException.class);
         }
@@ -53,22 +54,31 @@ class LoginTest {
 
     @Test
     void anUnknownLoginShowsASteadySaltOfItsOwnJustAsARealOneDoes() {
-        assertThat(challenge("ghost")).isEqualTo(challenge("ghost")).isNotEqualTo(challenge("spectre")).hasSameSizeAs(challenge("acme"));
+        assertThat(challenge("ghost"))
+                .isEqualTo(challenge("ghost"))
+                .isNotEqualTo(challenge("spectre"))
+                .hasSameSizeAs(challenge("acme"));
     }
 
     private String challenge(String login) {
         try (RawClient client = node.connect()) {
             SecureServer.choose(client, "SCRAM-SHA-256");
-            return new String(SecureServer.say(client, "n,,n=" + login + ",r=abc").authBytes(), UTF_8).split(",", 2)[1];
+            return new String(
+                            SecureServer.say(client, "n,,n=" + login + ",r=abc").authBytes(), UTF_8)
+                    .split(",", 2)[1];
         }
     }
 
     @Test
     void beforeALoginAnyOtherRequestAndAnyLargeFrameCloseTheConnection() {
-        try (RawClient asking = node.connect(); RawClient large = node.connect()) {
+        try (RawClient asking = node.connect();
+                RawClient large = node.connect()) {
             asking.ping();
             asking.send(new MetadataRequestData());
-            large.write(ByteBuffer.allocate(8).putInt(2000).putShort(ApiKeys.SASL_AUTHENTICATE.id).array());
+            large.write(ByteBuffer.allocate(8)
+                    .putInt(2000)
+                    .putShort(ApiKeys.SASL_AUTHENTICATE.id)
+                    .array());
 
             assertThat(asking.isClosedByServer()).isTrue();
             assertThat(large.isClosedByServer()).isTrue();
@@ -83,7 +93,8 @@ class LoginTest {
             client.send(new SaslAuthenticateRequestData().setAuthBytes("\0acme\0wrong".getBytes(UTF_8)));
             client.send(new SaslAuthenticateRequestData().setAuthBytes(("\0acme\0" + PASSWORD).getBytes(UTF_8)));
 
-            assertThat(SecureServer.errorsIn(client.receive(ApiMessage.class))).containsExactly(Errors.SASL_AUTHENTICATION_FAILED);
+            assertThat(SecureServer.errorsIn(client.receive(ApiMessage.class)))
+                    .containsExactly(Errors.SASL_AUTHENTICATION_FAILED);
             assertThat(client.isClosedByServer()).isTrue();
         }
     }
@@ -98,16 +109,20 @@ class LoginTest {
 
     @Test
     void aNewPasswordOrARevocationClosesOnlyThatLoginsConnections() {
-        Tenant acme = Objects.requireNonNull(node.broker.cluster().catalog().tenants().named("acme"));
+        Tenant acme =
+                Objects.requireNonNull(node.broker.cluster().catalog().tenants().named("acme"));
         Tenant both = acme.with(new Login("acme.next", Verifier.of(PASSWORD).encode()));
         node.broker.change(new Change.PutTenant(both));
-        try (RawClient old = node.connectAs("acme"); RawClient next = node.connectAs("acme.next"); RawClient late = node.connect()) {
+        try (RawClient old = node.connectAs("acme");
+                RawClient next = node.connectAs("acme.next");
+                RawClient late = node.connect()) {
             node.broker.change(new Change.PutTenant(both.without("acme")));
             assertThat(old.isClosedByServer()).isTrue();
             assertThat(logIn(late, "acme", PASSWORD)).isEqualTo(Errors.SASL_AUTHENTICATION_FAILED);
             next.ping();
 
-            node.broker.change(new Change.PutTenant(both.with(new Login("acme.next", Verifier.of("another").encode()))));
+            node.broker.change(new Change.PutTenant(
+                    both.with(new Login("acme.next", Verifier.of("another").encode()))));
             assertThat(next.isClosedByServer()).isTrue();
         }
     }

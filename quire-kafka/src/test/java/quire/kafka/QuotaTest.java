@@ -1,25 +1,26 @@
 package quire.kafka;
 
-import org.junit.jupiter.api.AfterEach;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import quire.model.Change;
-import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.message.DescribeClusterResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.FetchResponseData;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.common.message.ProduceResponseData;
-import quire.model.Quota;
-import quire.model.Tenant;
-import org.junit.jupiter.api.Test;
-import quire.model.Topic;
-import java.io.UncheckedIOException;
-import quire.kafka.quota.Usage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.kafka.quota.Usage;
+import quire.model.Change;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.Topic;
 
 class QuotaTest {
     private static final String KILOBYTES_100 = "x".repeat(100_000);
@@ -51,10 +52,12 @@ class QuotaTest {
         node.setQuotas("acme", Map.of(Quota.BYTES_IN, 100L));
         assertThat(write(acme, "acme.orders").throttleTimeMs()).isGreaterThan(900_000);
 
-        try (RawClient second = node.connectAs("acme"); RawClient neighbour = node.connectAs("mallory")) {
+        try (RawClient second = node.connectAs("acme");
+                RawClient neighbour = node.connectAs("mallory")) {
             Requests.send(second, "acme.orders", 0, Requests.batch("waits"));
             assertThat(write(neighbour, "mallory.loot").throttleTimeMs()).isZero();
-            assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class))).hasSize(1);
+            assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class)))
+                    .hasSize(1);
 
             node.setQuotas("acme", Map.of());
             assertThat(Requests.outcome(second)).isEqualTo(Errors.NONE);
@@ -65,12 +68,20 @@ class QuotaTest {
     void readsAndRequestsRunUpDebtsOfTheirOwnAndAllIsCounted() {
         node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 100L));
         write(acme, "acme.orders");
-        assertThat(acme.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs()).isGreaterThan(900_000);
-        assertThat(usage().bytesIn()).isGreaterThan(100_000).isEqualTo(usage().bytesOut()).isEqualTo(usage().storedBytes());
+        assertThat(acme.call(Requests.fetch(orders, 0), FetchResponseData.class).throttleTimeMs())
+                .isGreaterThan(900_000);
+        assertThat(usage().bytesIn())
+                .isGreaterThan(100_000)
+                .isEqualTo(usage().bytesOut())
+                .isEqualTo(usage().storedBytes());
         assertThat(usage().requests()).isEqualTo(2);
 
         node.setQuotas("acme", Map.of(Quota.REQUESTS, 1L));
-        TestServer.await("a reply tells of throttling", () -> acme.call(new DescribeClusterRequestData(), DescribeClusterResponseData.class).throttleTimeMs() > 0);
+        TestServer.await(
+                "a reply tells of throttling",
+                () -> acme.call(new DescribeClusterRequestData(), DescribeClusterResponseData.class)
+                                .throttleTimeMs()
+                        > 0);
     }
 
     @Test
@@ -80,7 +91,9 @@ class QuotaTest {
         assertThat(SecureServer.errorsIn(write(acme, "acme.orders"))).containsExactly(Errors.POLICY_VIOLATION);
 
         acme.call(Trespasses.request(ApiKeys.DELETE_RECORDS, Trespasses.Target.of(orders, ""), 2), ApiMessage.class);
-        TestServer.await("there is room", () -> SecureServer.errorsIn(write(acme, "acme.orders")).isEmpty());
+        TestServer.await(
+                "there is room",
+                () -> SecureServer.errorsIn(write(acme, "acme.orders")).isEmpty());
     }
 
     @Test
@@ -105,7 +118,8 @@ class QuotaTest {
 
     @Test
     void withAuthenticationOffNothingIsLimitedUntilAQuotaIsSetAndThenItFollowsTheTopic() {
-        try (TestServer open = new TestServer(); RawClient client = new RawClient(open.port)) {
+        try (TestServer open = new TestServer();
+                RawClient client = new RawClient(open.port)) {
             open.broker.createTopic("acme.orders", 1);
             open.broker.createTopic("other.orders", 1);
             assertThat(write(client, "acme.orders").throttleTimeMs()).isZero();

@@ -26,12 +26,12 @@ final class RawClient implements AutoCloseable {
     private int correlationId;
 
     RawClient(int port) {
-this(port, SocketFactory.getDefault());
-}
+        this(port, SocketFactory.getDefault());
+    }
 
-RawClient(int port, SocketFactory sockets) {
-try {
-socket = sockets.createSocket("127.0.0.1", port);
+    RawClient(int port, SocketFactory sockets) {
+        try {
+            socket = sockets.createSocket("127.0.0.1", port);
             socket.setTcpNoDelay(true);
             socket.setSoTimeout((int) TestServer.PATIENCE.toMillis());
         } catch (IOException e) {

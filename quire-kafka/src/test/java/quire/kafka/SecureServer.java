@@ -1,40 +1,41 @@
 package quire.kafka;
 
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import quire.model.Change;
-import quire.security.ClientLogin;
-import java.util.stream.Collectors;
-import quire.security.DevelopmentSecrets;
-import org.apache.kafka.common.protocol.Errors;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import quire.groups.Groups;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
-import quire.model.Login;
 import java.util.Map;
-import java.nio.file.Path;
+import java.util.Set;
 import java.util.regex.Pattern;
-import quire.model.Quota;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
-import quire.security.Secrets;
-import java.util.Set;
-import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import quire.groups.Groups;
+import quire.model.Change;
+import quire.model.Login;
+import quire.model.Quota;
 import quire.model.Tenant;
-import quire.security.Tls;
 import quire.model.Topic;
-import java.io.UncheckedIOException;
-import org.apache.kafka.common.Uuid;
+import quire.security.ClientLogin;
+import quire.security.DevelopmentSecrets;
+import quire.security.Secrets;
+import quire.security.Tls;
 import quire.security.Verifier;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The real front end and groups behind TLS, with the tenants acme and mallory, before an {@link InMemoryBroker}. */
 final class SecureServer implements AutoCloseable {
@@ -50,7 +51,12 @@ final class SecureServer implements AutoCloseable {
 
     SecureServer() throws IOException {
         tls = Tls.watch(FOLDER);
-        server = KafkaServer.start(KafkaConfig.defaults("127.0.0.1", port).withThreads(1).withTopicDefaults(true, 1), broker, () -> new QuorumView(1, 4, 17, Map.of(1, 17L)), groups.handlers(), tls);
+        server = KafkaServer.start(
+                KafkaConfig.defaults("127.0.0.1", port).withThreads(1).withTopicDefaults(true, 1),
+                broker,
+                () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
+                groups.handlers(),
+                tls);
         setQuotas("acme", Map.of());
         setQuotas("mallory", Map.of());
     }
@@ -93,28 +99,40 @@ final class SecureServer implements AutoCloseable {
     }
 
     static SaslAuthenticateResponseData say(RawClient client, String message) {
-        return client.call(new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)), SaslAuthenticateResponseData.class);
+        return client.call(
+                new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)),
+                SaslAuthenticateResponseData.class);
     }
 
     /** Every error in the reply, wherever it is. */
     static Set<Errors> errorsIn(ApiMessage response) {
-        return Pattern.compile("rrorCode=(-?\\d+)").matcher(response.toString()).results().map(code -> Errors.forCode(Short.parseShort(code.group(1)))).filter(error -> error != Errors.NONE).collect(Collectors.toSet());
+        return Pattern.compile("rrorCode=(-?\\d+)")
+                .matcher(response.toString())
+                .results()
+                .map(code -> Errors.forCode(Short.parseShort(code.group(1))))
+                .filter(error -> error != Errors.NONE)
+                .collect(Collectors.toSet());
     }
 
     /** Asks until the group's shard has loaded. */
     static Set<Errors> commit(RawClient client, String group, Topic topic) {
-        client.call(Trespasses.request(ApiKeys.FIND_COORDINATOR, new Trespasses.Target("", Uuid.ZERO_UUID, group), 4), ApiMessage.class);
+        client.call(
+                Trespasses.request(ApiKeys.FIND_COORDINATOR, new Trespasses.Target("", Uuid.ZERO_UUID, group), 4),
+                ApiMessage.class);
         var errors = new HashSet<Errors>();
         TestServer.await("the group has a coordinator", () -> {
             errors.clear();
-            errors.addAll(errorsIn(client.call(Trespasses.request(ApiKeys.OFFSET_COMMIT, Trespasses.Target.of(topic, group), 10), ApiMessage.class)));
+            errors.addAll(errorsIn(client.call(
+                    Trespasses.request(ApiKeys.OFFSET_COMMIT, Trespasses.Target.of(topic, group), 10),
+                    ApiMessage.class)));
             return errors.stream().noneMatch(error -> error.exception() instanceof RetriableException);
         });
         return errors;
     }
 
     Map<String, Object> clientSettings(String login) {
-        Map<String, Object> settings = new HashMap<>(new ClientLogin(login, PASSWORD, FOLDER.resolve(Secrets.AUTHORITIES)).forJava());
+        Map<String, Object> settings =
+                new HashMap<>(new ClientLogin(login, PASSWORD, FOLDER.resolve(Secrets.AUTHORITIES)).forJava());
         settings.put("bootstrap.servers", "127.0.0.1:" + port);
         return settings;
     }

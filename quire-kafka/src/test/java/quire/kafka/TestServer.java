@@ -35,7 +35,8 @@ final class TestServer implements AutoCloseable {
                     settings.apply(KafkaConfig.defaults("127.0.0.1", port).withThreads(1)),
                     broker,
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
-                    List.of(handlers), null);
+                    List.of(handlers),
+                    null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

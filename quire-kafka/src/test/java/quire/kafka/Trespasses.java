@@ -1,10 +1,13 @@
 package quire.kafka;
 
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
@@ -19,7 +22,6 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
-import quire.kafka.cluster.Directory;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -27,7 +29,6 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
-import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -38,11 +39,10 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import quire.kafka.cluster.Directory;
 import quire.model.Topic;
-import org.apache.kafka.common.Uuid;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import org.apache.kafka.common.config.ConfigResource;
 
 /** For every API, a request that reaches for a given topic or group. */
 final class Trespasses {
@@ -60,12 +60,24 @@ final class Trespasses {
         return switch (key) {
             case API_VERSIONS -> new ApiVersionsRequestData();
             case SASL_HANDSHAKE -> new SaslHandshakeRequestData().setMechanism("PLAIN");
-            case SASL_AUTHENTICATE -> new SaslAuthenticateRequestData().setAuthBytes(("\0acme\0" + SecureServer.PASSWORD).getBytes(UTF_8));
+            case SASL_AUTHENTICATE ->
+                new SaslAuthenticateRequestData().setAuthBytes(("\0acme\0" + SecureServer.PASSWORD).getBytes(UTF_8));
             case INIT_PRODUCER_ID -> new InitProducerIdRequestData().setTransactionalId(null);
             case DESCRIBE_CLUSTER -> new DescribeClusterRequestData();
             case DESCRIBE_QUORUM -> new DescribeQuorumRequestData();
             case LIST_GROUPS -> new ListGroupsRequestData();
-            case FIND_COORDINATOR, JOIN_GROUP, SYNC_GROUP, HEARTBEAT, LEAVE_GROUP, CONSUMER_GROUP_HEARTBEAT, DESCRIBE_GROUPS, CONSUMER_GROUP_DESCRIBE, DELETE_GROUPS, OFFSET_DELETE, OFFSET_COMMIT, OFFSET_FETCH -> aboutGroup(key, target, version);
+            case FIND_COORDINATOR,
+                    JOIN_GROUP,
+                    SYNC_GROUP,
+                    HEARTBEAT,
+                    LEAVE_GROUP,
+                    CONSUMER_GROUP_HEARTBEAT,
+                    DESCRIBE_GROUPS,
+                    CONSUMER_GROUP_DESCRIBE,
+                    DELETE_GROUPS,
+                    OFFSET_DELETE,
+                    OFFSET_COMMIT,
+                    OFFSET_FETCH -> aboutGroup(key, target, version);
             default -> aboutTopic(key, target, version);
         };
     }
@@ -78,39 +90,169 @@ final class Trespasses {
                 request.topicData().iterator().next().setTopicId(target.id);
                 yield request;
             }
-            case FETCH -> new FetchRequestData().setTopics(List.of(new FetchRequestData.FetchTopic().setTopic(name).setTopicId(target.id).setPartitions(List.of(new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20)))));
-            case METADATA -> new MetadataRequestData().setTopics(List.of(version >= 12 ? new MetadataRequestData.MetadataRequestTopic().setName(null).setTopicId(target.id) : new MetadataRequestData.MetadataRequestTopic().setName(name)));
-            case LIST_OFFSETS -> new ListOffsetsRequestData().setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic().setName(name).setPartitions(List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1)))));
-            case OFFSET_FOR_LEADER_EPOCH -> with(new OffsetForLeaderEpochRequestData(), r -> r.topics().add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic().setTopic(name).setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()))));
-            case CREATE_TOPICS -> with(new CreateTopicsRequestData(), r -> r.topics().add(new CreateTopicsRequestData.CreatableTopic().setName(name).setNumPartitions(1).setReplicationFactor((short) 3)));
-            case DELETE_TOPICS -> version >= 6 ? new DeleteTopicsRequestData().setTopics(List.of(new DeleteTopicsRequestData.DeleteTopicState().setTopicId(target.id))) : new DeleteTopicsRequestData().setTopicNames(List.of(name));
-            case CREATE_PARTITIONS -> with(new CreatePartitionsRequestData(), r -> r.topics().add(new CreatePartitionsRequestData.CreatePartitionsTopic().setName(name).setCount(9)));
-            case DELETE_RECORDS -> new DeleteRecordsRequestData().setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic().setName(name).setPartitions(List.of(new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(-1)))));
-            case DESCRIBE_LOG_DIRS -> with(new DescribeLogDirsRequestData(), r -> r.topics().add(new DescribeLogDirsRequestData.DescribableLogDirTopic().setTopic(name).setPartitions(List.of(0))));
-            case DESCRIBE_CONFIGS -> new DescribeConfigsRequestData().setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource().setResourceType(TOPIC).setResourceName(name)));
-            case ALTER_CONFIGS -> with(new AlterConfigsRequestData(), r -> r.resources().add(new AlterConfigsRequestData.AlterConfigsResource().setResourceType(TOPIC).setResourceName(name)));
-            case INCREMENTAL_ALTER_CONFIGS -> with(new IncrementalAlterConfigsRequestData(), r -> r.resources().add(with(new IncrementalAlterConfigsRequestData.AlterConfigsResource().setResourceType(TOPIC).setResourceName(name), resource -> resource.configs().add(new IncrementalAlterConfigsRequestData.AlterableConfig().setName("retention.ms").setValue("1")))));
-            default -> throw new AssertionError(key + " is advertised, but nothing here tries it against another tenant");
+            case FETCH ->
+                new FetchRequestData()
+                        .setTopics(List.of(new FetchRequestData.FetchTopic()
+                                .setTopic(name)
+                                .setTopicId(target.id)
+                                .setPartitions(
+                                        List.of(new FetchRequestData.FetchPartition().setPartitionMaxBytes(1 << 20)))));
+            case METADATA ->
+                new MetadataRequestData()
+                        .setTopics(List.of(
+                                version >= 12
+                                        ? new MetadataRequestData.MetadataRequestTopic()
+                                                .setName(null)
+                                                .setTopicId(target.id)
+                                        : new MetadataRequestData.MetadataRequestTopic().setName(name)));
+            case LIST_OFFSETS ->
+                new ListOffsetsRequestData()
+                        .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                                .setName(name)
+                                .setPartitions(
+                                        List.of(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(-1)))));
+            case OFFSET_FOR_LEADER_EPOCH ->
+                with(
+                        new OffsetForLeaderEpochRequestData(),
+                        r -> r.topics()
+                                .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                                        .setTopic(name)
+                                        .setPartitions(List.of(
+                                                new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition()))));
+            case CREATE_TOPICS ->
+                with(
+                        new CreateTopicsRequestData(),
+                        r -> r.topics()
+                                .add(new CreateTopicsRequestData.CreatableTopic()
+                                        .setName(name)
+                                        .setNumPartitions(1)
+                                        .setReplicationFactor((short) 3)));
+            case DELETE_TOPICS ->
+                version >= 6
+                        ? new DeleteTopicsRequestData()
+                                .setTopics(
+                                        List.of(new DeleteTopicsRequestData.DeleteTopicState().setTopicId(target.id)))
+                        : new DeleteTopicsRequestData().setTopicNames(List.of(name));
+            case CREATE_PARTITIONS ->
+                with(
+                        new CreatePartitionsRequestData(),
+                        r -> r.topics()
+                                .add(new CreatePartitionsRequestData.CreatePartitionsTopic()
+                                        .setName(name)
+                                        .setCount(9)));
+            case DELETE_RECORDS ->
+                new DeleteRecordsRequestData()
+                        .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
+                                .setName(name)
+                                .setPartitions(
+                                        List.of(new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(-1)))));
+            case DESCRIBE_LOG_DIRS ->
+                with(
+                        new DescribeLogDirsRequestData(),
+                        r -> r.topics()
+                                .add(new DescribeLogDirsRequestData.DescribableLogDirTopic()
+                                        .setTopic(name)
+                                        .setPartitions(List.of(0))));
+            case DESCRIBE_CONFIGS ->
+                new DescribeConfigsRequestData()
+                        .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
+                                .setResourceType(TOPIC)
+                                .setResourceName(name)));
+            case ALTER_CONFIGS ->
+                with(
+                        new AlterConfigsRequestData(),
+                        r -> r.resources()
+                                .add(new AlterConfigsRequestData.AlterConfigsResource()
+                                        .setResourceType(TOPIC)
+                                        .setResourceName(name)));
+            case INCREMENTAL_ALTER_CONFIGS ->
+                with(
+                        new IncrementalAlterConfigsRequestData(),
+                        r -> r.resources()
+                                .add(with(
+                                        new IncrementalAlterConfigsRequestData.AlterConfigsResource()
+                                                .setResourceType(TOPIC)
+                                                .setResourceName(name),
+                                        resource -> resource.configs()
+                                                .add(new IncrementalAlterConfigsRequestData.AlterableConfig()
+                                                        .setName("retention.ms")
+                                                        .setValue("1")))));
+            default ->
+                throw new AssertionError(key + " is advertised, but nothing here tries it against another tenant");
         };
     }
 
     private static ApiMessage aboutGroup(ApiKeys key, Target target, int version) {
         String group = target.group;
         return switch (key) {
-            case FIND_COORDINATOR -> version >= 4 ? new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group)) : new FindCoordinatorRequestData().setKey(group);
-            case JOIN_GROUP -> with(new JoinGroupRequestData().setGroupId(group).setSessionTimeoutMs(10_000).setProtocolType("consumer"), r -> r.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("range").setMetadata(embed(new ConsumerProtocolSubscription().setTopics(List.of(target.topic))))));
-            case SYNC_GROUP -> new SyncGroupRequestData().setGroupId(group).setProtocolType("consumer").setProtocolName("range").setAssignments(List.of(new SyncGroupRequestData.SyncGroupRequestAssignment().setAssignment(embed(with(new ConsumerProtocolAssignment(), a -> a.assignedPartitions().add(new ConsumerProtocolAssignment.TopicPartition().setTopic(target.topic)))))));
+            case FIND_COORDINATOR ->
+                version >= 4
+                        ? new FindCoordinatorRequestData().setCoordinatorKeys(List.of(group))
+                        : new FindCoordinatorRequestData().setKey(group);
+            case JOIN_GROUP ->
+                with(
+                        new JoinGroupRequestData()
+                                .setGroupId(group)
+                                .setSessionTimeoutMs(10_000)
+                                .setProtocolType("consumer"),
+                        r -> r.protocols()
+                                .add(new JoinGroupRequestData.JoinGroupRequestProtocol()
+                                        .setName("range")
+                                        .setMetadata(embed(
+                                                new ConsumerProtocolSubscription().setTopics(List.of(target.topic))))));
+            case SYNC_GROUP ->
+                new SyncGroupRequestData()
+                        .setGroupId(group)
+                        .setProtocolType("consumer")
+                        .setProtocolName("range")
+                        .setAssignments(List.of(new SyncGroupRequestData.SyncGroupRequestAssignment()
+                                .setAssignment(embed(with(
+                                        new ConsumerProtocolAssignment(),
+                                        a -> a.assignedPartitions()
+                                                .add(new ConsumerProtocolAssignment.TopicPartition()
+                                                        .setTopic(target.topic)))))));
             case HEARTBEAT -> new HeartbeatRequestData().setGroupId(group);
             case LEAVE_GROUP -> new LeaveGroupRequestData().setGroupId(group);
-            case CONSUMER_GROUP_HEARTBEAT -> new ConsumerGroupHeartbeatRequestData().setGroupId(group).setMemberId("member").setRebalanceTimeoutMs(10_000).setTopicPartitions(List.of()).setSubscribedTopicNames(List.of(target.topic));
+            case CONSUMER_GROUP_HEARTBEAT ->
+                new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId(group)
+                        .setMemberId("member")
+                        .setRebalanceTimeoutMs(10_000)
+                        .setTopicPartitions(List.of())
+                        .setSubscribedTopicNames(List.of(target.topic));
             case DESCRIBE_GROUPS -> new DescribeGroupsRequestData().setGroups(List.of(group));
             case CONSUMER_GROUP_DESCRIBE -> new ConsumerGroupDescribeRequestData().setGroupIds(List.of(group));
             case DELETE_GROUPS -> new DeleteGroupsRequestData().setGroupsNames(List.of(group));
-            case OFFSET_DELETE -> with(new OffsetDeleteRequestData().setGroupId(group), r -> r.topics().add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName(target.topic).setPartitions(List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition()))));
-            case OFFSET_COMMIT -> new OffsetCommitRequestData().setGroupId(group).setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic().setName(target.topic).setTopicId(target.id).setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition().setCommittedOffset(1)))));
-            default -> version >= 8
-                    ? new OffsetFetchRequestData().setGroups(List.of(new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(group).setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics().setName(target.topic).setTopicId(target.id).setPartitionIndexes(List.of(0))))))
-                    : new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic().setName(target.topic).setPartitionIndexes(List.of(0))));
+            case OFFSET_DELETE ->
+                with(
+                        new OffsetDeleteRequestData().setGroupId(group),
+                        r -> r.topics()
+                                .add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
+                                        .setName(target.topic)
+                                        .setPartitions(
+                                                List.of(new OffsetDeleteRequestData.OffsetDeleteRequestPartition()))));
+            case OFFSET_COMMIT ->
+                new OffsetCommitRequestData()
+                        .setGroupId(group)
+                        .setTopics(List.of(new OffsetCommitRequestData.OffsetCommitRequestTopic()
+                                .setName(target.topic)
+                                .setTopicId(target.id)
+                                .setPartitions(List.of(new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                                        .setCommittedOffset(1)))));
+            default ->
+                version >= 8
+                        ? new OffsetFetchRequestData()
+                                .setGroups(List.of(new OffsetFetchRequestData.OffsetFetchRequestGroup()
+                                        .setGroupId(group)
+                                        .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                                                .setName(target.topic)
+                                                .setTopicId(target.id)
+                                                .setPartitionIndexes(List.of(0))))))
+                        : new OffsetFetchRequestData()
+                                .setGroupId(group)
+                                .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                                        .setName(target.topic)
+                                        .setPartitionIndexes(List.of(0))));
         };
     }
 

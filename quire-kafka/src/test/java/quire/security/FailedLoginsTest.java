@@ -1,8 +1,9 @@
 package quire.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.InetAddress;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FailedLoginsTest {
     private static final long SECOND = 1_000_000_000;
@@ -27,7 +28,8 @@ class FailedLoginsTest {
 
         assertThat(failures.allows(guesser, "acme", 99 * SECOND)).isFalse();
         assertThat(failures.allows(guesser, "other", 99 * SECOND)).isTrue();
-        assertThat(failures.allows(InetAddress.ofLiteral("192.0.2.2"), "acme", 99 * SECOND)).isTrue();
+        assertThat(failures.allows(InetAddress.ofLiteral("192.0.2.2"), "acme", 99 * SECOND))
+                .isTrue();
     }
 
     @Test

@@ -1,20 +1,21 @@
 package quire.http;
 
-import quire.model.Address;
-import java.util.Base64;
-import quire.security.ClientLogin;
-import java.nio.file.Files;
-import java.security.GeneralSecurityException;
-import java.net.HttpURLConnection;
-import javax.net.ssl.HttpsURLConnection;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.net.HttpURLConnection;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import quire.security.Pem;
+import java.security.GeneralSecurityException;
+import java.util.Base64;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import quire.model.Address;
+import quire.security.ClientLogin;
+import quire.security.Pem;
 import quire.security.Tls;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * How a caller reaches HTTP ports.
@@ -22,7 +23,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * @param sockets null for plain HTTP
  * @param login null for a node, whose certificate is enough, and for health checks
  */
-public record Access(@Nullable SSLSocketFactory sockets, @Nullable ClientLogin login) {
+public record Access(
+        @Nullable SSLSocketFactory sockets, @Nullable ClientLogin login) {
     public static final Access OPEN = new Access(null, null);
 
     static Access ofNode(@Nullable Tls tls) {
@@ -32,7 +34,8 @@ public record Access(@Nullable SSLSocketFactory sockets, @Nullable ClientLogin l
     /** @param authorities a PEM file; null to trust what the JDK does */
     public static Access overTls(@Nullable Path authorities, @Nullable ClientLogin login) throws IOException {
         try {
-            SSLContext context = authorities == null ? SSLContext.getDefault() : Pem.trusting(Files.readString(authorities));
+            SSLContext context =
+                    authorities == null ? SSLContext.getDefault() : Pem.trusting(Files.readString(authorities));
             return new Access(context.getSocketFactory(), login);
         } catch (GeneralSecurityException e) {
             throw new IOException("can't read certificates from " + authorities + ": " + e.getMessage(), e);
@@ -41,7 +44,8 @@ public record Access(@Nullable SSLSocketFactory sockets, @Nullable ClientLogin l
 
     public String urlOf(Address node) {
         boolean bareIpv6 = node.host().contains(":") && !node.host().startsWith("[");
-        return (sockets == null ? "http://" : "https://") + (bareIpv6 ? "[" + node.host() + "]" : node.host()) + ":" + node.httpPort() + "/";
+        return (sockets == null ? "http://" : "https://") + (bareIpv6 ? "[" + node.host() + "]" : node.host()) + ":"
+                + node.httpPort() + "/";
     }
 
     void apply(HttpURLConnection connection) {
@@ -49,7 +53,8 @@ public record Access(@Nullable SSLSocketFactory sockets, @Nullable ClientLogin l
             secured.setSSLSocketFactory(sockets);
             if (login != null) {
                 String pair = login.name() + ":" + login.password();
-                secured.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
+                secured.setRequestProperty(
+                        "Authorization", "Basic " + Base64.getEncoder().encodeToString(pair.getBytes(UTF_8)));
             }
         }
     }

@@ -19,16 +19,15 @@ public final class ApiClient {
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
     private final Address node;
-private final Access access;
+    private final Access access;
     private final int timeoutMillis;
 
     /** @param node its client port, as it advertises it */
     public ApiClient(Address node, Duration timeout, Access access) {
-this.access = access;
+        this.access = access;
         this.node = node;
         this.timeoutMillis = (int) timeout.toMillis();
     }
-
 
     /** The reasons; empty if the node is ready. */
     public List<String> notReady() throws IOException {
@@ -66,23 +65,23 @@ this.access = access;
     }
 
     byte[] call(String method, String path) throws IOException {
-return call(method, path, new byte[0]);
-}
+        return call(method, path, new byte[0]);
+    }
 
-byte[] call(String method, String path, byte[] body) throws IOException {
-        var connection =
-                (HttpURLConnection) URI.create(access.urlOf(node) + path).toURL().openConnection(Proxy.NO_PROXY);
+    byte[] call(String method, String path, byte[] body) throws IOException {
+        var connection = (HttpURLConnection)
+                URI.create(access.urlOf(node) + path).toURL().openConnection(Proxy.NO_PROXY);
         try {
             connection.setConnectTimeout(Math.min(timeoutMillis, CONNECT_TIMEOUT_MILLIS));
             connection.setReadTimeout(timeoutMillis);
             connection.setRequestMethod(method);
             connection.setRequestProperty("Content-Type", Json.TYPE);
             access.apply(connection);
-if (body.length > 0) {
-connection.setDoOutput(true);
-connection.getOutputStream().write(body);
-}
-int status = connection.getResponseCode();
+            if (body.length > 0) {
+                connection.setDoOutput(true);
+                connection.getOutputStream().write(body);
+            }
+            int status = connection.getResponseCode();
             if (status == Response.OK) {
                 return connection.getInputStream().readAllBytes();
             }

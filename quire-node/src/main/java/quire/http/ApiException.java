@@ -4,11 +4,11 @@ package quire.http;
 public final class ApiException extends RuntimeException {
     static final int BAD_REQUEST = 400;
     static final int UNAUTHORIZED = 401;
-static final int FORBIDDEN = 403;
-static final int NOT_FOUND = 404;
+    static final int FORBIDDEN = 403;
+    static final int NOT_FOUND = 404;
     static final int CONFLICT = 409;
     static final int TOO_MANY_REQUESTS = 429;
-static final int UNAVAILABLE = 503;
+    static final int UNAVAILABLE = 503;
 
     private final int status;
     private final String reason;

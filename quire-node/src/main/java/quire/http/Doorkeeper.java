@@ -1,23 +1,24 @@
 package quire.http;
 
-import quire.security.Audit;
-import java.util.Base64;
-import io.netty.channel.Channel;
-import quire.security.ClientLogin;
-import java.util.concurrent.CompletableFuture;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import quire.model.Login;
-import quire.security.Logins;
-import org.jspecify.annotations.Nullable;
-import javax.net.ssl.SSLPeerUnverifiedException;
-import java.util.Set;
-import io.netty.handler.ssl.SslHandler;
-import quire.model.Tenant;
-import quire.model.Tenants;
-import quire.security.Tls;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Base64;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
+import quire.model.Login;
+import quire.model.Tenant;
+import quire.model.Tenants;
+import quire.security.Audit;
+import quire.security.ClientLogin;
+import quire.security.Logins;
+import quire.security.Tls;
 
 /** Lets anybody ask about health. On a secure node, all else takes an operator's password or a node's certificate. */
 final class Doorkeeper {
@@ -46,7 +47,11 @@ final class Doorkeeper {
             return completedFuture(new Pass("anonymous", from, null));
         }
         try {
-            var node = channel.pipeline().get(SslHandler.class).engine().getSession().getPeerPrincipal();
+            var node = channel.pipeline()
+                    .get(SslHandler.class)
+                    .engine()
+                    .getSession()
+                    .getPeerPrincipal();
             return completedFuture(new Pass("node " + node.getName(), from, null));
         } catch (SSLPeerUnverifiedException _) {
             Logins known = logins;
@@ -55,9 +60,11 @@ final class Doorkeeper {
     }
 
     private static Pass operator(Logins logins, ClientLogin given, InetAddress from) {
-        return switch (logins.judge(logins.claim(given.name()), from, verifier -> verifier.acceptsPassword(given.password()))) {
+        return switch (logins.judge(
+                logins.claim(given.name()), from, verifier -> verifier.acceptsPassword(given.password()))) {
             case WRONG -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
-            case TOO_MANY_FAILURES -> throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
+            case TOO_MANY_FAILURES ->
+                throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
             case ACCEPTED -> {
                 if (!Login.tenantOf(given.name()).equals(Tenant.OPERATOR)) {
                     Audit.refusal(given.name(), from.getHostAddress(), "use the HTTP API", "not an operator");
@@ -71,7 +78,8 @@ final class Doorkeeper {
     private static ClientLogin parse(String authorization) {
         try {
             if (authorization.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
-                String[] pair = new String(Base64.getDecoder().decode(authorization.substring(BASIC.length())), UTF_8).split(":", 2);
+                String[] pair = new String(Base64.getDecoder().decode(authorization.substring(BASIC.length())), UTF_8)
+                        .split(":", 2);
                 return new ClientLogin(pair[0], pair.length > 1 ? pair[1] : "", null);
             }
         } catch (IllegalArgumentException _) {

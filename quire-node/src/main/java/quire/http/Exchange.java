@@ -1,9 +1,5 @@
 package quire.http;
 
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.TimeUnit;
-
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -15,8 +11,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,27 +24,35 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
     private static final int SECONDS_TO_ASK = 10;
-private static final int SECONDS_TO_FINISH = 60;
+    private static final int SECONDS_TO_FINISH = 60;
 
-private final Routes routes;
+    private final Routes routes;
     private final Doorkeeper doorkeeper;
-private boolean asked;
+    private boolean asked;
 
     Exchange(Routes routes, Doorkeeper doorkeeper) {
-this.routes = routes;
-this.doorkeeper = doorkeeper;
-}
+        this.routes = routes;
+        this.doorkeeper = doorkeeper;
+    }
 
-/** Deadlines run from the start, so that sending or reading a byte now and then doesn't put them off. */
-@Override
-public void channelActive(ChannelHandlerContext context) {
-var toAsk = context.executor().schedule(() -> { if (!asked) { context.close(); } }, SECONDS_TO_ASK, TimeUnit.SECONDS);
-var toFinish = context.executor().schedule(() -> context.close(), SECONDS_TO_FINISH, TimeUnit.SECONDS);
-context.channel().closeFuture().addListener(_ -> {
-toAsk.cancel(false);
-toFinish.cancel(false);
-});
-}
+    /** Deadlines run from the start, so that sending or reading a byte now and then doesn't put them off. */
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        var toAsk = context.executor()
+                .schedule(
+                        () -> {
+                            if (!asked) {
+                                context.close();
+                            }
+                        },
+                        SECONDS_TO_ASK,
+                        TimeUnit.SECONDS);
+        var toFinish = context.executor().schedule(() -> context.close(), SECONDS_TO_FINISH, TimeUnit.SECONDS);
+        context.channel().closeFuture().addListener(_ -> {
+            toAsk.cancel(false);
+            toFinish.cancel(false);
+        });
+    }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
@@ -83,9 +90,11 @@ toFinish.cancel(false);
         try {
             var uri = new QueryStringDecoder(request.uri());
             String path = uri.path();
-Map<String, List<String>> parameters = uri.parameters();
-byte[] body = ByteBufUtil.getBytes(request.content());
-return doorkeeper.check(context.channel(), path, request.headers().get(HttpHeaderNames.AUTHORIZATION, "")).thenCompose(pass -> routes.answer(new Request(method, path, parameters, body, pass)));
+            Map<String, List<String>> parameters = uri.parameters();
+            byte[] body = ByteBufUtil.getBytes(request.content());
+            return doorkeeper
+                    .check(context.channel(), path, request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))
+                    .thenCompose(pass -> routes.answer(new Request(method, path, parameters, body, pass)));
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
         }
@@ -114,8 +123,8 @@ return doorkeeper.check(context.channel(), path, request.headers().get(HttpHeade
                 .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src 'self' data:")
                 .set("x-content-type-options", "nosniff");
         if (response.status() == ApiException.UNAUTHORIZED) {
-message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quire operators\"");
-}
-context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+            message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quire operators\"");
+        }
+        context.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
     }
 }

@@ -1,11 +1,7 @@
 package quire.http;
 
-import io.netty.channel.Channel;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import quire.security.Tls;
-
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
@@ -15,10 +11,12 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import quire.security.Tls;
 
 /** Listens on a node's HTTP port, with one thread. */
 public final class HttpServer implements AutoCloseable {
@@ -38,9 +36,9 @@ public final class HttpServer implements AutoCloseable {
     /** @throws IOException with a one-line message, if the port can't be had */
     public static HttpServer start(String bindHost, int port, NodeView node) throws IOException {
         var routes = new Routes(node);
-Tls tls = node.tls();
-var doorkeeper = new Doorkeeper(tls, node.broker().cluster().catalog().tenants());
-SequencedSet<Channel> open = new LinkedHashSet<>();
+        Tls tls = node.tls();
+        var doorkeeper = new Doorkeeper(tls, node.broker().cluster().catalog().tenants());
+        SequencedSet<Channel> open = new LinkedHashSet<>();
         var loop = new MultiThreadIoEventLoopGroup(
                 1, Thread.ofPlatform().name("http").daemon().factory(), NioIoHandler.newFactory());
         ChannelFuture bound = new ServerBootstrap()
@@ -50,10 +48,10 @@ SequencedSet<Channel> open = new LinkedHashSet<>();
                     @Override
                     protected void initChannel(SocketChannel channel) {
                         makeRoom(channel, open);
-if (tls != null) {
-channel.pipeline().addLast(tls.acceptOperator());
-}
-channel.pipeline()
+                        if (tls != null) {
+                            channel.pipeline().addLast(tls.acceptOperator());
+                        }
+                        channel.pipeline()
                                 .addLast(new HttpServerCodec())
                                 .addLast(new HttpObjectAggregator(MAX_BODY_BYTES))
                                 .addLast(new Exchange(routes, doorkeeper));
@@ -72,15 +70,15 @@ channel.pipeline()
     }
 
     /** The oldest gives way, so that silent connections can't keep health checks out. */
-private static void makeRoom(Channel newcomer, SequencedSet<Channel> open) {
-if (open.size() >= MAX_CONNECTIONS) {
-open.removeFirst().close();
-}
-open.add(newcomer);
-newcomer.closeFuture().addListener(_ -> open.remove(newcomer));
-}
+    private static void makeRoom(Channel newcomer, SequencedSet<Channel> open) {
+        if (open.size() >= MAX_CONNECTIONS) {
+            open.removeFirst().close();
+        }
+        open.add(newcomer);
+        newcomer.closeFuture().addListener(_ -> open.remove(newcomer));
+    }
 
-/** The one that the system chose, if 0 was asked for. */
+    /** The one that the system chose, if 0 was asked for. */
     public int port() {
         return port;
     }

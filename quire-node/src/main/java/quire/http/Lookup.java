@@ -1,7 +1,5 @@
 package quire.http;
 
-import quire.security.Tls;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +26,7 @@ import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;
+import quire.security.Tls;
 
 /**
  * The console's search. Offsets and groups are spread over the nodes, so it asks for them as any client would, with a
@@ -62,16 +61,17 @@ final class Lookup {
 
     private final Map<String, Object> security = new HashMap<>();
 
-/** On a secure node, it logs in as the operator who asks. */
-Lookup(NodeView node, Doorkeeper.Pass pass) {
-Tls tls = node.tls();
-if (tls != null) {
-if (pass.login() == null) {
-throw new ApiException(ApiException.FORBIDDEN, "searching needs an operator's password");
-}
-security.putAll(pass.login().forJava());
-security.putAll(Map.of("ssl.truststore.type", "PEM", "ssl.truststore.certificates", tls.trustedByClients()));
-}
+    /** On a secure node, it logs in as the operator who asks. */
+    Lookup(NodeView node, Doorkeeper.Pass pass) {
+        Tls tls = node.tls();
+        if (tls != null) {
+            if (pass.login() == null) {
+                throw new ApiException(ApiException.FORBIDDEN, "searching needs an operator's password");
+            }
+            security.putAll(pass.login().forJava());
+            security.putAll(
+                    Map.of("ssl.truststore.type", "PEM", "ssl.truststore.certificates", tls.trustedByClients()));
+        }
         this.cluster = node.broker().cluster();
     }
 
@@ -153,12 +153,12 @@ security.putAll(Map.of("ssl.truststore.type", "PEM", "ssl.truststore.certificate
             throw new ApiException(ApiException.UNAVAILABLE, "this node hasn't heard from a controller yet");
         }
         Map<String, Object> settings = new HashMap<>(security);
-settings.putAll(Map.of(
+        settings.putAll(Map.of(
                 "bootstrap.servers", nodes,
                 "request.timeout.ms", TIMEOUT_MILLIS,
                 "default.api.timeout.ms", TIMEOUT_MILLIS,
                 "metric.reporters", ""));
-Admin admin = Admin.create(settings);
+        Admin admin = Admin.create(settings);
         try {
             return work.apply(admin);
         } finally {

@@ -1,17 +1,16 @@
 package quire.http;
 
-import quire.kafka.quota.Accounts;
-import org.jspecify.annotations.Nullable;
-import quire.security.Tls;
-
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
 import quire.kafka.KafkaStats;
+import quire.kafka.quota.Accounts;
 import quire.model.Address;
 import quire.quorum.QuorumStatus;
+import quire.security.Tls;
 import quire.storage.StoreStats;
 
 /** What the HTTP port may know of its node, and do to it. Any thread may call it, and no call blocks for long. */
@@ -25,10 +24,11 @@ public interface NodeView {
 
     StoreStats storage();
 
-/** Null while authentication is off. */
-@Nullable Tls tls();
+    /** Null while authentication is off. */
+    @Nullable
+    Tls tls();
 
-Accounts accounts();
+    Accounts accounts();
 
     KafkaStats clients();
 

@@ -1,22 +1,21 @@
 package quire.http;
 
 import java.io.IOException;
-
 import java.util.List;
 import java.util.Map;
 
 record Request(String method, String path, Map<String, List<String>> parameters, byte[] body, Doorkeeper.Pass pass) {
-boolean has(String name) {
-return parameters.containsKey(name);
-}
+    boolean has(String name) {
+        return parameters.containsKey(name);
+    }
 
-<T> T json(Class<T> type) {
-try {
-return Json.read(body, type);
-} catch (IOException _) {
-throw new ApiException(ApiException.BAD_REQUEST, "the body isn't the JSON that " + path + " takes");
-}
-}
+    <T> T json(Class<T> type) {
+        try {
+            return Json.read(body, type);
+        } catch (IOException _) {
+            throw new ApiException(ApiException.BAD_REQUEST, "the body isn't the JSON that " + path + " takes");
+        }
+    }
 
     String text(String name) {
         List<String> values = parameters.get(name);

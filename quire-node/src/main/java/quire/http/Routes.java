@@ -15,12 +15,12 @@ final class Routes {
     private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
 
     private final NodeView node;
-private final TenantRoutes tenants;
+    private final TenantRoutes tenants;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
 
     Routes(NodeView node) {
         this.node = node;
-this.tenants = new TenantRoutes(node);
+        this.tenants = new TenantRoutes(node);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -34,20 +34,27 @@ this.tenants = new TenantRoutes(node);
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
-            case "GET /api/search" -> slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
-            case "GET /api/topic" -> slowly(() -> Response.json(new Lookup(node, request.pass()).topic(request.text("name"))));
-            case "GET /api/group" -> slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));
-            case "POST /api/duty" -> administer(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
-            case "POST /api/journal/accept-loss" -> administer(request, new AdminCommand.AcceptLoss(request.number("journal")));
+            case "GET /api/search" ->
+                slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
+            case "GET /api/topic" ->
+                slowly(() -> Response.json(new Lookup(node, request.pass()).topic(request.text("name"))));
+            case "GET /api/group" ->
+                slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));
+            case "POST /api/duty" ->
+                administer(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
+            case "POST /api/journal/accept-loss" ->
+                administer(request, new AdminCommand.AcceptLoss(request.number("journal")));
             case "POST /api/controller/accept-loss" -> slowly(() -> acceptControllerLoss(request));
-case "GET /api/tenants" -> slowly(tenants::list);
-case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
-case "GET /api/usage" -> slowly(() -> tenants.usage(request));
-case "POST /api/tenants" -> slowly(() -> tenants.create(request));
-case "POST /api/tenant/delete" -> slowly(() -> administer(request, tenants.delete(request)).join());
-case "POST /api/login" -> administer(request, TenantRoutes.putLogin(request));
-case "POST /api/login/revoke" -> slowly(() -> administer(request, tenants.revoke(request)).join());
-case "POST /api/quotas" -> administer(request, TenantRoutes.setQuotas(request));
+            case "GET /api/tenants" -> slowly(tenants::list);
+            case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
+            case "GET /api/usage" -> slowly(() -> tenants.usage(request));
+            case "POST /api/tenants" -> slowly(() -> tenants.create(request));
+            case "POST /api/tenant/delete" ->
+                slowly(() -> administer(request, tenants.delete(request)).join());
+            case "POST /api/login" -> administer(request, TenantRoutes.putLogin(request));
+            case "POST /api/login/revoke" ->
+                slowly(() -> administer(request, tenants.revoke(request)).join());
+            case "POST /api/quotas" -> administer(request, TenantRoutes.setQuotas(request));
             default -> slowly(() -> ConsoleFiles.serve(request));
         };
     }
@@ -99,7 +106,7 @@ case "POST /api/quotas" -> administer(request, TenantRoutes.setQuotas(request));
                 .administer(List.of(command), CONTROLLER_TIMEOUT_MILLIS)
                 .thenApply(results -> {
                     AdminResult result = results.getFirst();
-request.pass().audit(command.toString(), result.isOk() ? "done" : result.message());
+                    request.pass().audit(command.toString(), result.isOk() ? "done" : result.message());
                     return switch (result.code()) {
                         case OK -> Response.text(Response.OK, "done");
                         case NOT_FOUND -> Response.text(ApiException.NOT_FOUND, result.message());
@@ -120,7 +127,7 @@ request.pass().audit(command.toString(), result.isOk() ? "done" : result.message
                     ApiException.CONFLICT, "node " + self.id() + " is not a controller that waits to vote");
         }
         node.acceptControllerLoss();
-request.pass().audit("AcceptControllerLoss", "done");
+        request.pass().audit("AcceptControllerLoss", "done");
         return Response.text(Response.OK, "done");
     }
 }

@@ -1,11 +1,12 @@
 package quire.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quire.security.Verifier;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Asks one node's HTTP port about tenants. Calls fail as {@link ApiClient}'s do. */
 public record TenantClient(ApiClient node) {
@@ -22,7 +23,9 @@ public record TenantClient(ApiClient node) {
 
     /** @param tenant null for all */
     public TenantReport.NodeUsage usage(@Nullable String tenant) throws IOException {
-        return Json.read(node.call("GET", "api/usage" + (tenant == null ? "" : "?tenant=" + escape(tenant))), TenantReport.NodeUsage.class);
+        return Json.read(
+                node.call("GET", "api/usage" + (tenant == null ? "" : "?tenant=" + escape(tenant))),
+                TenantReport.NodeUsage.class);
     }
 
     /** Returns why each wasn't created, or an empty string if it was. */
@@ -44,7 +47,8 @@ public record TenantClient(ApiClient node) {
 
     public void setQuotas(String tenant, Map<String, String> limits) throws IOException {
         var url = new StringBuilder("api/quotas?tenant=" + escape(tenant));
-        limits.forEach((key, limit) -> url.append('&').append(escape(key)).append('=').append(escape(limit)));
+        limits.forEach(
+                (key, limit) -> url.append('&').append(escape(key)).append('=').append(escape(limit)));
         node.call("POST", url.toString());
     }
 

@@ -1,22 +1,23 @@
 package quire.http;
 
-import quire.model.Catalog;
 import java.util.List;
-import quire.model.Login;
-import org.jspecify.annotations.Nullable;
-import quire.model.Quota;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.quota.Usage;
+import quire.model.Catalog;
+import quire.model.Login;
+import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.Topic;
-import java.util.TreeMap;
-import quire.kafka.quota.Usage;
 
 /**
  * A tenant, as {@code /api/tenant} and {@code /api/tenants} show it.
  *
  * @param quotas those in force, by key; an unlimited one is left out
  */
-public record TenantReport(String name, List<String> logins, int topics, long partitions, SortedMap<String, Long> quotas) {
+public record TenantReport(
+        String name, List<String> logins, int topics, long partitions, SortedMap<String, Long> quotas) {
     /** What {@code POST /api/tenants} takes a list of. The verifier is for the login of that name, if there is to be one. */
     public record Wanted(String name, @Nullable String verifier) {}
 
@@ -35,11 +36,20 @@ public record TenantReport(String name, List<String> logins, int topics, long pa
         }
         var quotas = new TreeMap<String, Long>();
         for (Quota quota : Quota.values()) {
-            boolean builtIn = name.equals(Tenant.DEFAULTS) && (row == null || !row.quotas().containsKey(quota));
-            quotas.put(quota.key(), builtIn ? quota.builtIn() : catalog.tenants().limit(name, quota));
+            boolean builtIn = name.equals(Tenant.DEFAULTS)
+                    && (row == null || !row.quotas().containsKey(quota));
+            quotas.put(
+                    quota.key(), builtIn ? quota.builtIn() : catalog.tenants().limit(name, quota));
         }
         quotas.values().removeIf(limit -> limit == Quota.UNLIMITED);
-        List<String> logins = row == null ? List.of() : row.logins().stream().map(Login::name).sorted().toList();
-        return new TenantReport(name, logins, topics.size(), topics.stream().mapToLong(Topic::partitionCount).sum(), quotas);
+        List<String> logins = row == null
+                ? List.of()
+                : row.logins().stream().map(Login::name).sorted().toList();
+        return new TenantReport(
+                name,
+                logins,
+                topics.size(),
+                topics.stream().mapToLong(Topic::partitionCount).sum(),
+                quotas);
     }
 }

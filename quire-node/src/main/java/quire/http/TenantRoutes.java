@@ -1,19 +1,19 @@
 package quire.http;
 
+import java.lang.management.ManagementFactory;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import quire.kafka.quota.Usage;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Catalog;
-import java.util.HashMap;
-import java.util.List;
 import quire.model.Login;
-import java.lang.management.ManagementFactory;
-import java.util.Map;
-import java.util.Objects;
 import quire.model.Quota;
-import java.util.stream.Stream;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
-import quire.kafka.quota.Usage;
 import quire.security.Verifier;
 
 /** The URLs about tenants. Passwords never come this way, only their verifiers. Calls block. */
@@ -22,7 +22,12 @@ record TenantRoutes(NodeView node) {
 
     Response list() {
         Catalog catalog = syncedCatalog();
-        return Response.json(catalog.tenants().all().stream().map(Tenant::name).filter(name -> !name.equals(Tenant.DEFAULTS)).sorted().map(name -> TenantReport.of(name, catalog)).toList());
+        return Response.json(catalog.tenants().all().stream()
+                .map(Tenant::name)
+                .filter(name -> !name.equals(Tenant.DEFAULTS))
+                .sorted()
+                .map(name -> TenantReport.of(name, catalog))
+                .toList());
     }
 
     Response describe(Request request) {
@@ -30,8 +35,11 @@ record TenantRoutes(NodeView node) {
     }
 
     Response usage(Request request) {
-        List<Usage> usage = request.has("tenant") ? List.of(node.accounts().usage(request.text("tenant"))) : node.accounts().usage();
-        return Response.json(new TenantReport.NodeUsage(node.broker().nodeId(), ManagementFactory.getRuntimeMXBean().getStartTime(), usage));
+        List<Usage> usage = request.has("tenant")
+                ? List.of(node.accounts().usage(request.text("tenant")))
+                : node.accounts().usage();
+        return Response.json(new TenantReport.NodeUsage(
+                node.broker().nodeId(), ManagementFactory.getRuntimeMXBean().getStartTime(), usage));
     }
 
     /** Answers with why each tenant wasn't created, or an empty string if it was. */
@@ -42,7 +50,9 @@ record TenantRoutes(NodeView node) {
                     return new TenantCommand.Create(new Tenant(nameOf(wanted), logins, Map.of()));
                 })
                 .toList();
-        List<String> refusals = node.broker().administer(commands, CONTROLLER_TIMEOUT_MILLIS).join().stream().map(AdminResult::message).toList();
+        List<String> refusals = node.broker().administer(commands, CONTROLLER_TIMEOUT_MILLIS).join().stream()
+                .map(AdminResult::message)
+                .toList();
         for (int i = 0; i < commands.size(); i++) {
             request.pass().audit(commands.get(i).toString(), refusals.get(i).isEmpty() ? "done" : refusals.get(i));
         }
@@ -63,14 +73,21 @@ record TenantRoutes(NodeView node) {
     }
 
     AdminCommand delete(Request request) {
-        return new TenantCommand.Delete(TenantReport.of(request.text("name"), syncedCatalog()).name(), request.has("with-topics"));
+        return new TenantCommand.Delete(
+                TenantReport.of(request.text("name"), syncedCatalog()).name(), request.has("with-topics"));
     }
 
     static AdminCommand setQuotas(Request request) {
         Map<Quota, Long> limits = new HashMap<>();
         for (String key : request.parameters().keySet()) {
             if (!key.equals("tenant")) {
-                Quota quota = Quota.withKey(key).orElseThrow(() -> new ApiException(ApiException.BAD_REQUEST, "there is no quota " + key + "; there are " + Stream.of(Quota.values()).map(Quota::key).toList()));
+                Quota quota = Quota.withKey(key)
+                        .orElseThrow(() -> new ApiException(
+                                ApiException.BAD_REQUEST,
+                                "there is no quota " + key + "; there are "
+                                        + Stream.of(Quota.values())
+                                                .map(Quota::key)
+                                                .toList()));
                 limits.put(quota, limit(key, request.text(key)));
             }
         }
@@ -86,7 +103,9 @@ record TenantRoutes(NodeView node) {
 
     private static Login login(TenantReport.Wanted wanted) {
         try {
-            return new Login(nameOf(wanted), Verifier.decode(Objects.toString(wanted.verifier(), "")).encode());
+            return new Login(
+                    nameOf(wanted),
+                    Verifier.decode(Objects.toString(wanted.verifier(), "")).encode());
         } catch (IllegalArgumentException _) {
             throw new ApiException(ApiException.BAD_REQUEST, "the verifier of " + wanted.name() + " is malformed");
         }

@@ -1,7 +1,5 @@
 package quire.node;
 
-import quire.security.Tls;
-
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -27,6 +25,7 @@ import quire.model.Topology;
 import quire.pacing.Pace;
 import quire.peer.PeerLinks;
 import quire.peer.Sockets;
+import quire.security.Tls;
 import quire.storage.FileDisk;
 import quire.storage.LogStore;
 import quire.storage.Store;

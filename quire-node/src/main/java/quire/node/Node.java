@@ -1,8 +1,5 @@
 package quire.node;
 
-import quire.kafka.quota.Accounts;
-import quire.security.Tls;
-
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -26,8 +23,10 @@ import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
 import quire.kafka.KafkaStats;
 import quire.kafka.QuorumView;
+import quire.kafka.quota.Accounts;
 import quire.model.Address;
 import quire.quorum.QuorumStatus;
+import quire.security.Tls;
 import quire.storage.StoreStats;
 
 /** One running node: its engine, its front end, its HTTP port and, on a controller, its voter. */
@@ -42,7 +41,7 @@ public final class Node implements NodeView {
     private final NodeConfig config;
     private final Fuse fuse = new Fuse();
     private final @Nullable Tls tls;
-private final EngineHost host;
+    private final EngineHost host;
     private final @Nullable Voter voter;
     private final Groups groups;
     private final KafkaServer kafka;
@@ -50,8 +49,10 @@ private final EngineHost host;
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
-        this.tls = config.securityFolder().isPresent() ? Tls.watch(config.securityFolder().get()) : null;
-this.host = new EngineHost(config, tls, fuse);
+        this.tls = config.securityFolder().isPresent()
+                ? Tls.watch(config.securityFolder().get())
+                : null;
+        this.host = new EngineHost(config, tls, fuse);
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
         this.groups = Groups.start(host.broker());
         Settings settings = config.settings();
@@ -99,9 +100,9 @@ this.host = new EngineHost(config, tls, fuse);
             voter.quorum().close();
         }
         host.close();
-if (tls != null) {
-tls.close();
-}
+        if (tls != null) {
+            tls.close();
+        }
         LOG.info("Node {} has stopped", config.id());
     }
 
@@ -149,16 +150,16 @@ tls.close();
     }
 
     @Override
-public @Nullable Tls tls() {
-return tls;
-}
+    public @Nullable Tls tls() {
+        return tls;
+    }
 
-@Override
-public Accounts accounts() {
-return kafka.accounts();
-}
+    @Override
+    public Accounts accounts() {
+        return kafka.accounts();
+    }
 
-@Override
+    @Override
     public StoreStats storage() {
         return host.store().stats();
     }

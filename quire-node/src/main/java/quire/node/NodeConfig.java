@@ -1,11 +1,10 @@
 package quire.node;
 
-import java.util.Optional;
-
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -41,7 +40,10 @@ public record NodeConfig(
                 !settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()),
                 address.host() + " is not a loopback address, and nothing authenticates clients or nodes;"
                         + " add --set auth=scram or, if the network is trusted, add --set auth=none");
-require(settings.get(Settings.AUTH).equals("scram") != settings.get(Settings.SECURITY_DIR).isEmpty(), "auth=scram and security.dir must be set together");
+        require(
+                settings.get(Settings.AUTH).equals("scram")
+                        != settings.get(Settings.SECURITY_DIR).isEmpty(),
+                "auth=scram and security.dir must be set together");
     }
 
     /** Reads {@code ID@HOST:PORT,...}. */
@@ -67,10 +69,12 @@ require(settings.get(Settings.AUTH).equals("scram") != settings.get(Settings.SEC
     }
 
     public Optional<Path> securityFolder() {
-return Optional.of(settings.get(Settings.SECURITY_DIR)).filter(folder -> !folder.isEmpty()).map(Path::of);
-}
+        return Optional.of(settings.get(Settings.SECURITY_DIR))
+                .filter(folder -> !folder.isEmpty())
+                .map(Path::of);
+    }
 
-public boolean isController() {
+    public boolean isController() {
         return controllers.containsKey(id);
     }
 

@@ -27,11 +27,18 @@ public final class Settings {
             "The address to listen on. If unset, a loopback `--host` is bound as given, and any other listens on all"
                     + " interfaces."));
 
-    public static final Setting<String> AUTH = define(Setting.choice("auth", "", List.of("scram", "none"),
-"`scram` puts TLS on every port and requires a login or a node's certificate; see [security.md](security.md). With `none`, whoever reaches the ports can read, write and administer. Unless `--host` is a loopback address, one must be given."));
+    public static final Setting<String> AUTH = define(
+            Setting.choice(
+                    "auth",
+                    "",
+                    List.of("scram", "none"),
+                    "`scram` puts TLS on every port and requires a login or a node's certificate; see [security.md](security.md). With `none`, whoever reaches the ports can read, write and administer. Unless `--host` is a loopback address, one must be given."));
 
-public static final Setting<String> SECURITY_DIR = define(Setting.text("security.dir", "",
-"With `auth=scram`, the folder of certificates and operators' logins. Changes to its files take effect without a restart."));
+    public static final Setting<String> SECURITY_DIR = define(
+            Setting.text(
+                    "security.dir",
+                    "",
+                    "With `auth=scram`, the folder of certificates and operators' logins. Changes to its files take effect without a restart."));
 
     public static final Setting<String> RACK = define(Setting.text(
             "rack", "", "The node's rack or zone. A journal's replicas go to different racks where they can."));

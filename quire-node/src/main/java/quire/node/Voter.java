@@ -1,8 +1,5 @@
 package quire.node;
 
-import org.jspecify.annotations.Nullable;
-import quire.security.Tls;
-
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +9,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quire.controller.Controller;
 import quire.controller.ControllerConfig;
 import quire.controller.Quorum;
@@ -19,6 +17,7 @@ import quire.model.Network;
 import quire.model.Ticks;
 import quire.quorum.QuorumConfig;
 import quire.quorum.RatisQuorum;
+import quire.security.Tls;
 
 /** Runs the controller on a node that is one: on a thread of its own, over the Ratis quorum. */
 final class Voter implements Quorum.Listener {

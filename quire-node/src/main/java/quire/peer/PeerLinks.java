@@ -1,7 +1,5 @@
 package quire.peer;
 
-import quire.security.Tls;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -21,6 +19,7 @@ import quire.model.Message;
 import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.security.Tls;
 
 /** One node's links to all the others. Any thread may send; all else happens on the loop. */
 public final class PeerLinks implements Network {
@@ -56,7 +55,8 @@ public final class PeerLinks implements Network {
             EventLoop loop,
             Member self,
             Address address,
-            String bindHost, @Nullable Tls tls,
+            String bindHost,
+            @Nullable Tls tls,
             Map<Integer, Address> seeds,
             Receiver receiver) {
         this.loop = loop;

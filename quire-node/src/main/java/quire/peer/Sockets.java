@@ -1,9 +1,5 @@
 package quire.peer;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
-import quire.security.Tls;
-
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -25,10 +21,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quire.model.Address;
 import quire.pacing.PacedIo;
+import quire.security.Tls;
 
 /** Opens the sockets between nodes, on epoll where there is one. */
 public final class Sockets {
@@ -41,10 +40,10 @@ public final class Sockets {
 
     private final EventLoop loop;
     private final InetSocketAddress bound;
-private final @Nullable Tls tls;
+    private final @Nullable Tls tls;
 
     Sockets(EventLoop loop, InetSocketAddress bound, @Nullable Tls tls) {
-this.tls = tls;
+        this.tls = tls;
         this.loop = loop;
         this.bound = bound;
     }
@@ -119,9 +118,9 @@ this.tls = tls;
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
                 }
                 if (tls != null) {
-channel.pipeline().addLast(secure.apply(tls));
-}
-channel.pipeline().addLast(handler.get());
+                    channel.pipeline().addLast(secure.apply(tls));
+                }
+                channel.pipeline().addLast(handler.get());
             }
         };
     }

@@ -14,11 +14,11 @@ final class Connection implements AutoCloseable {
     private final DataOutputStream out;
 
     Connection(Socket socket) throws IOException {
-this(socket, socket);
-}
+        this(socket, socket);
+    }
 
-/** @param layered TLS over the socket. It is the socket that gets closed, since closing TLS can block. */
-Connection(Socket socket, Socket layered) throws IOException {
+    /** @param layered TLS over the socket. It is the socket that gets closed, since closing TLS can block. */
+    Connection(Socket socket, Socket layered) throws IOException {
         this.socket = socket;
         socket.setTcpNoDelay(true);
         in = new DataInputStream(new BufferedInputStream(layered.getInputStream()));

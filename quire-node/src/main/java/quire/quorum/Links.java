@@ -1,8 +1,5 @@
 package quire.quorum;
 
-import org.jspecify.annotations.Nullable;
-import quire.security.Tls;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -14,7 +11,9 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quire.quorum.QuorumConfig.Voter;
+import quire.security.Tls;
 
 /** Calls the other voters. Each call has a connection to itself, so a vote never queues behind a snapshot. */
 final class Links implements AutoCloseable {
@@ -26,13 +25,13 @@ final class Links implements AutoCloseable {
     private record Link(Voter voter, Deque<Connection> idle) {}
 
     private final Map<Integer, Link> links;
-private final @Nullable Tls tls;
+    private final @Nullable Tls tls;
     // A socket's own timeout doesn't cover writing to a peer that has stopped reading.
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("quorum-deadlines").factory());
 
     Links(QuorumConfig config) {
-tls = config.tls();
+        tls = config.tls();
         links = config.others().stream()
                 .collect(Collectors.toMap(Voter::id, voter -> new Link(voter, new ConcurrentLinkedDeque<>())));
         deadlines.setRemoveOnCancelPolicy(true);

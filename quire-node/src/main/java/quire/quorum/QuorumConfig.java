@@ -1,11 +1,10 @@
 package quire.quorum;
 
-import org.jspecify.annotations.Nullable;
-import quire.security.Tls;
-
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import quire.security.Tls;
 
 /**
  * @param directory belongs to the quorum alone
@@ -14,7 +13,12 @@ import java.util.OptionalLong;
  * @param tls null to talk in the clear, and to anybody
  */
 public record QuorumConfig(
-        int nodeId, Path directory, String bindHost, List<Voter> voters, OptionalLong knownClusterId, @Nullable Tls tls) {
+        int nodeId,
+        Path directory,
+        String bindHost,
+        List<Voter> voters,
+        OptionalLong knownClusterId,
+        @Nullable Tls tls) {
     /** @param port the quorum's port, not the clients' */
     public record Voter(int id, String host, int port) {}
 

@@ -1,19 +1,18 @@
 package quire.quorum;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import quire.security.Tls;
-
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.security.Tls;
 
 /** Answers the other voters, with a thread for each of their few connections. It outlives restarts of Ratis. */
 final class QuorumPort implements AutoCloseable {
@@ -33,12 +32,12 @@ final class QuorumPort implements AutoCloseable {
     private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
 
     /** Those that have yet to send a frame, oldest first. They make way for newcomers, so can't keep voters out. */
-private final Queue<Connection> unproven = new ConcurrentLinkedQueue<>();
+    private final Queue<Connection> unproven = new ConcurrentLinkedQueue<>();
 
-private final @Nullable Tls tls;
+    private final @Nullable Tls tls;
 
-QuorumPort(String host, int port, @Nullable Tls tls) throws IOException {
-this.tls = tls;
+    QuorumPort(String host, int port, @Nullable Tls tls) throws IOException {
+        this.tls = tls;
         listener = new ServerSocket();
         try {
             listener.setReuseAddress(true);
@@ -65,11 +64,11 @@ this.tls = tls;
     private void admit(Socket socket, Handler handler) throws IOException {
         socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
         Connection connection = new Connection(socket, tls == null ? socket : tls.betweenNodes(socket, null));
-Connection displaced = connections.size() >= MAX_CONNECTIONS ? unproven.poll() : null;
-if (displaced != null) {
-connections.remove(displaced);
-displaced.close();
-}
+        Connection displaced = connections.size() >= MAX_CONNECTIONS ? unproven.poll() : null;
+        if (displaced != null) {
+            connections.remove(displaced);
+            displaced.close();
+        }
         connections.add(connection);
         if (connections.size() > MAX_CONNECTIONS || listener.isClosed()) {
             connections.remove(connection);
@@ -77,7 +76,7 @@ displaced.close();
             return;
         }
         unproven.add(connection);
-Thread.ofPlatform().daemon().name("quorum-answer").start(() -> converse(connection, handler));
+        Thread.ofPlatform().daemon().name("quorum-answer").start(() -> converse(connection, handler));
     }
 
     private void converse(Connection connection, Handler handler) {
@@ -86,16 +85,16 @@ Thread.ofPlatform().daemon().name("quorum-answer").start(() -> converse(connecti
             while (true) {
                 Frame request = connection.receive();
                 if (caller < 0) {
-unproven.remove(connection);
-}
-caller = request.from();
+                    unproven.remove(connection);
+                }
+                caller = request.from();
                 connection.send(handler.answer(request));
             }
         } catch (IOException e) {
             LOG.debug("The connection from controller {} ended: {}", caller, e.toString());
             handler.hungUp(caller);
         } finally {
-unproven.remove(connection);
+            unproven.remove(connection);
             connections.remove(connection);
         }
     }

@@ -112,7 +112,8 @@ class PeerLinksTest {
 
         Peer(int id, long incarnation, long clusterId) throws IOException {
             this.clusterId = clusterId;
-            this.links = new PeerLinks(loop, new Member(id, incarnation, 0), address(id), "127.0.0.1", null, addresses, this);
+            this.links = new PeerLinks(
+                    loop, new Member(id, incarnation, 0), address(id), "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
         }

@@ -1,35 +1,35 @@
 package quire.peer;
 
-import quire.model.Address;
-import java.util.ArrayList;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quire.broker.Messages;
+import quire.model.Address;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
 import quire.model.JournalRow;
-import quire.partition.JournalState;
-import java.util.List;
 import quire.model.Login;
 import quire.model.MalformedException;
-import java.util.Map;
 import quire.model.Member;
 import quire.model.Message;
-import quire.broker.Messages;
 import quire.model.NodeInfo;
-import java.nio.file.Path;
-import quire.quorum.QuorumFrames;
 import quire.model.Quota;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import quire.model.Tenant;
-import org.junit.jupiter.api.Test;
 import quire.model.Topic;
-import io.netty.buffer.Unpooled;
+import quire.partition.JournalState;
+import quire.quorum.QuorumFrames;
 
 /**
  * The target of {@code bin/fuzz peer}, and a replay of its seeds and findings. Each input goes to every parser that
@@ -50,17 +50,26 @@ public class PeerProtocolFuzzTest {
     public static void fuzzerInitialize(String[] folder) throws IOException {
         var member = new Member(1, 2, 3);
         var address = new Address("host", 9092);
-        var changes = new ChangeSet(1, List.of(
-                new Change.PutNode(new NodeInfo(member, address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)),
-                new Change.PutJournal(new JournalRow(0, 0, 0, 1, List.of(1), List.of(member), JournalRow.NOBODY, 0)),
-                new Change.PutTopic(new Topic("acme.orders", 1, 7, false, new int[2], Map.of("retention.ms", "5"))),
-                new Change.PutTenant(new Tenant("acme", List.of(new Login("acme", "v")), Map.of(Quota.GROUPS, 1L)))));
+        var changes = new ChangeSet(
+                1,
+                List.of(
+                        new Change.PutNode(
+                                new NodeInfo(member, address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)),
+                        new Change.PutJournal(
+                                new JournalRow(0, 0, 0, 1, List.of(1), List.of(member), JournalRow.NOBODY, 0)),
+                        new Change.PutTopic(
+                                new Topic("acme.orders", 1, 7, false, new int[2], Map.of("retention.ms", "5"))),
+                        new Change.PutTenant(
+                                new Tenant("acme", List.of(new Login("acme", "v")), Map.of(Quota.GROUPS, 1L)))));
         var state = new ClusterState();
         state.apply(changes, ClusterState.Observer.NONE);
         var greeting = new ByteWriter();
         new Greeting(1, member, address, 2, Message.Lane.DATA).write(greeting);
-        List<byte[]> seeds = new ArrayList<>(List.of(changes.encode(), state.snapshot(), greeting.toArray(), QuorumFrames.example()));
-        IntStream.range(0, 64).forEach(tag -> seeds.add(ByteBuffer.allocate(128).put((byte) tag).array()));
+        List<byte[]> seeds = new ArrayList<>(
+                List.of(changes.encode(), state.snapshot(), greeting.toArray(), QuorumFrames.example()));
+        IntStream.range(0, 64)
+                .forEach(tag ->
+                        seeds.add(ByteBuffer.allocate(128).put((byte) tag).array()));
         for (int i = 0; i < seeds.size(); i++) {
             Files.write(Path.of(folder[0], "seed-" + i), seeds.get(i));
         }

@@ -1,21 +1,20 @@
 package quire.bench.load;
 
-import quire.bench.wire.BenchException;
-import java.io.File;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.io.IOException;
-import quire.bench.wire.Identity;
-import java.util.List;
-import quire.bench.wire.LoginTurns;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.util.Properties;
-import java.io.Reader;
-
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quire.bench.wire.BenchException;
+import quire.bench.wire.Identity;
+import quire.bench.wire.LoginTurns;
 
 /** The logins of a run against a secure cluster. Without {@code --client-config} it has none. */
 public final class Credentials {
@@ -47,13 +46,19 @@ public final class Credentials {
         }
         properties.forEach((key, value) -> stockSettings.put((String) key, value));
         Map<String, String> fields = new HashMap<>();
-        FIELD.matcher(properties.getProperty("sasl.jaas.config", "")).results().forEach(field -> fields.put(field.group(1), field.group(2)));
+        FIELD.matcher(properties.getProperty("sasl.jaas.config", ""))
+                .results()
+                .forEach(field -> fields.put(field.group(1), field.group(2)));
         Workload.require(fields.size() == 2, file + " must have a username and a password in sasl.jaas.config");
         var tls = SslContextBuilder.forClient();
         if (properties.containsKey("ssl.truststore.location")) {
             tls.trustManager(new File(properties.getProperty("ssl.truststore.location")));
         }
-        shared = new Identity(tls.build(), fields.getOrDefault("username", ""), fields.getOrDefault("password", ""), new LoginTurns());
+        shared = new Identity(
+                tls.build(),
+                fields.getOrDefault("username", ""),
+                fields.getOrDefault("password", ""),
+                new LoginTurns());
     }
 
     /** For set-up and side loads, and for clients that serve several tenants. */
@@ -61,7 +66,8 @@ public final class Credentials {
         return shared;
     }
 
-    @Nullable Identity of(List<String> tenants) {
+    @Nullable
+    Identity of(List<String> tenants) {
         if (shared == null || tenants.size() != 1 || passwordsByTenant.isEmpty()) {
             return shared;
         }

@@ -1,7 +1,5 @@
 package quire.bench.load;
 
-import quire.bench.wire.Identity;
-
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -21,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import quire.bench.wire.BenchException;
 import quire.bench.wire.Cluster;
 import quire.bench.wire.Connection;
+import quire.bench.wire.Identity;
 
 /**
  * Finds the leaders of one worker's partitions. It follows a refusal's leader hint at once (KIP-951). Otherwise it asks
@@ -89,7 +88,8 @@ final class Router {
     }
 
     Connection connect(int node, @Nullable Identity identity) {
-        return new Connection(loop, Objects.requireNonNull(nodes.get(node)), identity, workload.requestTimeout, meter::abort);
+        return new Connection(
+                loop, Objects.requireNonNull(nodes.get(node)), identity, workload.requestTimeout, meter::abort);
     }
 
     void learn(int node, String host, int port) {
@@ -132,8 +132,11 @@ final class Router {
         }
         List<Integer> ids = List.copyOf(nodes.keySet());
         int node = ids.get(turn++ % ids.size());
-        Connection connection =
-                lookupConnections.compute(node, (_, old) -> old == null || old.isClosed() ? connect(node, workload.credentials().shared()) : old);
+        Connection connection = lookupConnections.compute(
+                node,
+                (_, old) -> old == null || old.isClosed()
+                        ? connect(node, workload.credentials().shared())
+                        : old);
         if (connection.inFlight() > 0) {
             return;
         }

@@ -35,7 +35,7 @@ final class StockTenant implements AutoCloseable {
         this.meter = meter;
         ids.forEach(id -> partitions.add(new StockPartition(id, partitions.size())));
         Map<String, Object> common = new HashMap<>(workload.credentials().stockSettings());
-common.putAll(Map.of(
+        common.putAll(Map.of(
                 "bootstrap.servers",
                 workload.bootstrap,
                 "request.timeout.ms",

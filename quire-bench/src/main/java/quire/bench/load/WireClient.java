@@ -1,18 +1,17 @@
 package quire.bench.load;
 
-import quire.bench.wire.Identity;
-import org.jspecify.annotations.Nullable;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quire.bench.wire.Identity;
 
 /** One idempotent producer and one consumer, shared by tenants of one kind, with a link to each of their leaders. */
 final class WireClient {
     final Kind kind;
     final long producerId;
-final @Nullable Identity identity;
+    final @Nullable Identity identity;
     final Workload workload;
     final Router router;
     final Meter meter;
@@ -22,7 +21,7 @@ final @Nullable Identity identity;
 
     WireClient(Kind kind, long producerId, @Nullable Identity identity, Workload workload, Router router, Meter meter) {
         this.kind = kind;
-this.identity = identity;
+        this.identity = identity;
         this.producerId = producerId;
         this.workload = workload;
         this.router = router;

@@ -54,8 +54,14 @@ final class Worker {
                 tenant.start();
                 continue;
             }
-            List<String> tenants = plan.partitions().stream().map(layout::tenantOf).distinct().limit(2).map(layout::tenantName).toList();
-var client = new WireClient(plan.kind(), producerIds.getAsLong(), workload.credentials().of(tenants), workload, router, meter);
+            List<String> tenants = plan.partitions().stream()
+                    .map(layout::tenantOf)
+                    .distinct()
+                    .limit(2)
+                    .map(layout::tenantName)
+                    .toList();
+            var client = new WireClient(
+                    plan.kind(), producerIds.getAsLong(), workload.credentials().of(tenants), workload, router, meter);
             clients.add(client);
             if (plan.kind() == Kind.HOT) {
                 hotClients.add(client);

@@ -1,12 +1,11 @@
 package quire.bench.load;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quire.bench.wire.BenchException;
 
@@ -138,23 +137,32 @@ public final class Workload {
             description = "Be the Ith of N generators, from 0, each with its own partitions and its part of --rate.")
     public String shard = "0/1";
 
-    @Option(names = "--client-config", paramLabel = "FILE", description = "For a secure cluster: a Java client's settings, with an operator's SCRAM login and a PEM trust store.")
-@Nullable Path clientConfig;
+    @Option(
+            names = "--client-config",
+            paramLabel = "FILE",
+            description =
+                    "For a secure cluster: a Java client's settings, with an operator's SCRAM login and a PEM trust store.")
+    @Nullable
+    Path clientConfig;
 
-@Option(names = "--tenant-passwords", paramLabel = "FILE", description = "Lines of TENANT,PASSWORD. A client that serves a single tenant then logs in as that tenant.")
-@Nullable Path tenantPasswords;
+    @Option(
+            names = "--tenant-passwords",
+            paramLabel = "FILE",
+            description = "Lines of TENANT,PASSWORD. A client that serves a single tenant then logs in as that tenant.")
+    @Nullable
+    Path tenantPasswords;
 
-private @Nullable Credentials credentials;
+    private @Nullable Credentials credentials;
 
-public synchronized Credentials credentials() {
-if (credentials == null) {
-require(clientConfig != null || tenantPasswords == null, "--tenant-passwords needs --client-config");
-credentials = new Credentials(clientConfig, tenantPasswords);
-}
-return credentials;
-}
+    public synchronized Credentials credentials() {
+        if (credentials == null) {
+            require(clientConfig != null || tenantPasswords == null, "--tenant-passwords needs --client-config");
+            credentials = new Credentials(clientConfig, tenantPasswords);
+        }
+        return credentials;
+    }
 
-public int shardIndex() {
+    public int shardIndex() {
         return Integer.parseInt(shard.substring(0, shard.indexOf('/')));
     }
 

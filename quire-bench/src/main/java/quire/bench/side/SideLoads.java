@@ -27,7 +27,9 @@ public final class SideLoads implements AutoCloseable {
         this.patience = patience;
         network = new Network("bench-side", workload.threads);
         cluster = new Cluster(
-                new Caller(network.nextLoop(), workload.credentials().shared(), workload.requestTimeout), workload.bootstrapAddresses(), patience);
+                new Caller(network.nextLoop(), workload.credentials().shared(), workload.requestTimeout),
+                workload.bootstrapAddresses(),
+                patience);
         payloads = new Payloads(workload.seed, 0, workload.messageBytes);
     }
 

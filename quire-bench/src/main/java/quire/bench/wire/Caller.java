@@ -1,7 +1,5 @@
 package quire.bench.wire;
 
-import org.jspecify.annotations.Nullable;
-
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -12,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes requests that wait for their answer, for set-up and for side loads, which run on virtual threads. It keeps one
@@ -20,11 +19,11 @@ import org.apache.kafka.common.protocol.ApiMessage;
 public final class Caller implements AutoCloseable {
     private final EventLoop loop;
     private final @Nullable Identity identity;
-private final Duration timeout;
+    private final Duration timeout;
     private final Map<InetSocketAddress, Connection> connections = new HashMap<>();
 
     public Caller(EventLoop loop, @Nullable Identity identity, Duration timeout) {
-this.identity = identity;
+        this.identity = identity;
         this.loop = loop;
         this.timeout = timeout;
     }
@@ -55,7 +54,11 @@ this.identity = identity;
         Connection connection = connections.get(broker);
         if (connection == null || connection.isClosed()) {
             connection = new Connection(
-                    loop, broker, identity, timeout, bug -> System.err.println("bad response from " + broker + ": " + bug));
+                    loop,
+                    broker,
+                    identity,
+                    timeout,
+                    bug -> System.err.println("bad response from " + broker + ": " + bug));
             connections.put(broker, connection);
         }
         return connection;

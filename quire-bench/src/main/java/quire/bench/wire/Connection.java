@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -62,18 +61,18 @@ public final class Connection {
     }
 
     /** A request that waits for the connection, and for its login. */
-private record Held(Waiting<?> waiting, ByteBuf frame) {}
+    private record Held(Waiting<?> waiting, ByteBuf frame) {}
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final long timeoutNanos;
     private final Consumer<Throwable> onBug;
     private final Channel channel;
     private final ArrayDeque<Waiting<?>> waiting = new ArrayDeque<>(8);
     private final ArrayDeque<Held> held = new ArrayDeque<>(2);
-private final @Nullable Identity identity;
+    private final @Nullable Identity identity;
 
-/** Completes when the connection is ready for requests, or has failed. */
-private final Promise<Boolean> settled;
+    /** Completes when the connection is ready for requests, or has failed. */
+    private final Promise<Boolean> settled;
 
     private int nextCorrelationId;
     private boolean connected;
@@ -81,15 +80,20 @@ private final Promise<Boolean> settled;
     private boolean watchingTimeout;
 
     /**
- * @param identity null for a cluster without security
- * @param onBug told of a response that can't be parsed, or that its receiver threw at */
-    public Connection(EventLoop loop, InetSocketAddress broker, @Nullable Identity identity, Duration timeout, Consumer<Throwable> onBug) {
+     * @param identity null for a cluster without security
+     * @param onBug told of a response that can't be parsed, or that its receiver threw at */
+    public Connection(
+            EventLoop loop,
+            InetSocketAddress broker,
+            @Nullable Identity identity,
+            Duration timeout,
+            Consumer<Throwable> onBug) {
         this.loop = loop;
         this.timeoutNanos = timeout.toNanos();
         this.onBug = onBug;
-this.identity = identity;
-settled = loop.newPromise();
-ChannelFuture registering = new Bootstrap()
+        this.identity = identity;
+        settled = loop.newPromise();
+        ChannelFuture registering = new Bootstrap()
                 .group(loop)
                 .channel(Network.channelType())
                 .option(ChannelOption.TCP_NODELAY, true)
@@ -97,44 +101,44 @@ ChannelFuture registering = new Bootstrap()
                 .option(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
                 .handler(new Frames())
                 .register();
-channel = registering.channel();
-registering.addListener(outcome -> {
-if (!outcome.isSuccess()) {
-close();
-} else if (identity == null) {
-connect(broker);
-} else {
-identity.turns().await(() -> connect(broker));
-}
-});
-}
+        channel = registering.channel();
+        registering.addListener(outcome -> {
+            if (!outcome.isSuccess()) {
+                close();
+            } else if (identity == null) {
+                connect(broker);
+            } else {
+                identity.turns().await(() -> connect(broker));
+            }
+        });
+    }
 
-private Promise<Boolean> connect(InetSocketAddress broker) {
-if (!closed) {
-if (identity != null) {
-channel.pipeline().addFirst(identity.secure(channel, broker));
-}
-channel.connect(broker).addListener(outcome -> {
-if (!outcome.isSuccess()) {
-close();
-}
-});
-}
-return settled;
-}
+    private Promise<Boolean> connect(InetSocketAddress broker) {
+        if (!closed) {
+            if (identity != null) {
+                channel.pipeline().addFirst(identity.secure(channel, broker));
+            }
+            channel.connect(broker).addListener(outcome -> {
+                if (!outcome.isSuccess()) {
+                    close();
+                }
+            });
+        }
+        return settled;
+    }
 
-private void sendHeld() {
-connected = true;
-settled.trySuccess(true);
-while (!held.isEmpty()) {
-write(held.remove());
-}
-}
+    private void sendHeld() {
+        connected = true;
+        settled.trySuccess(true);
+        while (!held.isEmpty()) {
+            write(held.remove());
+        }
+    }
 
-private void write(Held request) {
-waiting.add(request.waiting);
-channel.writeAndFlush(request.frame, channel.voidPromise());
-}
+    private void write(Held request) {
+        waiting.add(request.waiting);
+        channel.writeAndFlush(request.frame, channel.voidPromise());
+    }
 
     public boolean isClosed() {
         return closed;
@@ -169,21 +173,21 @@ channel.writeAndFlush(request.frame, channel.voidPromise());
         ByteBuffer out = frame.nioBuffer(0, capacity).slice();
         out.putInt(0).putShort(api.id).putShort(Versions.of(api)).putInt(nextCorrelationId);
         out.putShort((short) CLIENT_ID_BYTES.length).put(CLIENT_ID_BYTES);
-boolean isLogin = api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE;
-if (!isLogin) {
-out.put((byte) 0); // No tagged fields.
-}
+        boolean isLogin = api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE;
+        if (!isLogin) {
+            out.put((byte) 0); // No tagged fields.
+        }
         body.accept(out);
         out.putInt(0, out.position() - Integer.BYTES);
         frame.writerIndex(out.position());
 
         var request = new Held(new Waiting<>(nextCorrelationId++, System.nanoTime(), response, reply), frame);
-if (connected || isLogin) {
-write(request);
-} else {
-held.add(request);
-}
-watchTimeout();
+        if (connected || isLogin) {
+            write(request);
+        } else {
+            held.add(request);
+        }
+        watchTimeout();
     }
 
     public void close() {
@@ -192,16 +196,16 @@ watchTimeout();
         }
         closed = true;
         for (Held request; (request = held.poll()) != null; ) {
-request.frame.release();
-waiting.add(request.waiting);
-}
+            request.frame.release();
+            waiting.add(request.waiting);
+        }
         if (!loop.isShuttingDown()) {
             loop.execute(this::failWaiting);
         }
     }
 
     private void failWaiting() {
-settled.trySuccess(false);
+        settled.trySuccess(false);
         if (channel.isRegistered()) {
             channel.close();
         }
@@ -235,10 +239,10 @@ settled.trySuccess(false);
         @Override
         public void channelActive(ChannelHandlerContext context) {
             if (identity == null) {
-sendHeld();
-} else {
-new ScramLogin(identity, Connection.this).start(Connection.this::sendHeld);
-}
+                sendHeld();
+            } else {
+                new ScramLogin(identity, Connection.this).start(Connection.this::sendHeld);
+            }
         }
 
         @Override

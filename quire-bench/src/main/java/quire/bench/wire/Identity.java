@@ -1,9 +1,9 @@
 package quire.bench.wire;
 
 import io.netty.channel.Channel;
-import java.net.InetSocketAddress;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 
 /**
  * Whom a connection logs in as, over TLS and with SCRAM-SHA-256.

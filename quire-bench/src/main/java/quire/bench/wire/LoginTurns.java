@@ -1,8 +1,8 @@
 package quire.bench.wire;
 
+import io.netty.util.concurrent.Future;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
-import io.netty.util.concurrent.Future;
 
 /** Lets each event loop have only a few logins under way, so that it never starts more than it can finish in time. */
 public final class LoginTurns {

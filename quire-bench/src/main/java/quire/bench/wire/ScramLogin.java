@@ -1,17 +1,17 @@
 package quire.bench.wire;
 
-import java.util.Base64;
-import java.util.function.Consumer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.security.GeneralSecurityException;
+import java.util.Base64;
+import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
-import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import org.apache.kafka.common.security.scram.internals.ScramFormatter;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
 
@@ -32,21 +32,27 @@ final class ScramLogin {
 
     /** {@code done} isn't run if the connection fails. */
     void start(Runnable done) {
-        connection.send(new SaslHandshakeRequestData().setMechanism(MECHANISM.mechanismName()), new SaslHandshakeResponseData(), chosen -> {
-            if (chosen != null) {
-                say("n,," + opening, challenge -> say(answer(challenge), _ -> done.run()));
-            }
-        });
+        connection.send(
+                new SaslHandshakeRequestData().setMechanism(MECHANISM.mechanismName()),
+                new SaslHandshakeResponseData(),
+                chosen -> {
+                    if (chosen != null) {
+                        say("n,," + opening, challenge -> say(answer(challenge), _ -> done.run()));
+                    }
+                });
     }
 
     private void say(String message, Consumer<String> next) {
-        connection.send(new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)), new SaslAuthenticateResponseData(), reply -> {
-            if (reply != null && reply.errorCode() != 0) {
-                throw new BenchException("could not log in as " + identity + ": " + reply.errorMessage());
-            } else if (reply != null) {
-                next.accept(new String(reply.authBytes(), UTF_8));
-            }
-        });
+        connection.send(
+                new SaslAuthenticateRequestData().setAuthBytes(message.getBytes(UTF_8)),
+                new SaslAuthenticateResponseData(),
+                reply -> {
+                    if (reply != null && reply.errorCode() != 0) {
+                        throw new BenchException("could not log in as " + identity + ": " + reply.errorMessage());
+                    } else if (reply != null) {
+                        next.accept(new String(reply.authBytes(), UTF_8));
+                    }
+                });
     }
 
     private String answer(String challenge) {
@@ -56,9 +62,12 @@ final class ScramLogin {
         }
         try {
             var scram = new ScramFormatter(MECHANISM);
-            byte[] key = scram.clientKey(scram.saltedPassword(identity.password(), Base64.getDecoder().decode(parts.group(2)), Integer.parseInt(parts.group(3))));
+            byte[] key = scram.clientKey(scram.saltedPassword(
+                    identity.password(), Base64.getDecoder().decode(parts.group(2)), Integer.parseInt(parts.group(3))));
             String closing = "c=biws,r=" + parts.group(1);
-            byte[] signature = scram.hmac(scram.storedKey(key), String.join(",", opening, challenge, closing).getBytes(UTF_8));
+            byte[] signature = scram.hmac(
+                    scram.storedKey(key),
+                    String.join(",", opening, challenge, closing).getBytes(UTF_8));
             return closing + ",p=" + Base64.getEncoder().encodeToString(scram.xor(key, signature));
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("every JDK has HMAC-SHA-256", e);

@@ -22,10 +22,10 @@ final class Versions {
     private Versions() {}
 
     static short of(ApiKeys api) {
-// Only a secure cluster offers these.
-if (api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE) {
-return 1;
-}
+        // Only a secure cluster offers these.
+        if (api == ApiKeys.SASL_HANDSHAKE || api == ApiKeys.SASL_AUTHENTICATE) {
+            return 1;
+        }
         return Objects.requireNonNull(SPOKEN.get(api), api.name);
     }
 }

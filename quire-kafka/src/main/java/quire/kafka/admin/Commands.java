@@ -88,7 +88,7 @@ final class Commands {
                 command instanceof AdminCommand.ConfigureTopic ? Errors.INVALID_CONFIG : Errors.INVALID_PARTITIONS;
             case TOO_FEW_NODES -> Errors.INVALID_REPLICATION_FACTOR;
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
-case OVER_QUOTA -> Errors.POLICY_VIOLATION;
+            case OVER_QUOTA -> Errors.POLICY_VIOLATION;
         };
         return result.isOk() ? ApiError.NONE : new ApiError(error, result.message());
     }

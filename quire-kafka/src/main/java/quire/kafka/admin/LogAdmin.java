@@ -38,7 +38,8 @@ public record LogAdmin(Directory directory) {
                         ApiKeys.DESCRIBE_LOG_DIRS,
                         DescribeLogDirsRequestData.class,
                         MAX_FRAME_BYTES,
-                        (context, request) -> CompletableFuture.completedFuture(new LogAdmin(directory.seenBy(context.caller())).sizes(request))));
+                        (context, request) -> CompletableFuture.completedFuture(
+                                new LogAdmin(directory.seenBy(context.caller())).sizes(request))));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
@@ -98,7 +99,8 @@ public record LogAdmin(Directory directory) {
     private DescribeLogDirsResponseData sizes(DescribeLogDirsRequestData request) {
         var folder = new DescribeLogDirsResult().setLogDir(LOG_DIR);
         if (request.topics() == null) {
-            directory.topics()
+            directory
+                    .topics()
                     .forEach(topic -> addSizes(topic.name(), IntStream.range(0, topic.partitionCount()), folder));
         } else {
             request.topics()

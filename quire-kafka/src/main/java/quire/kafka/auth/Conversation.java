@@ -1,11 +1,12 @@
 package quire.kafka.auth;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.InetAddress;
-import quire.model.Login;
-import quire.security.Logins;
 import java.util.Objects;
 import java.util.function.Supplier;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import quire.model.Login;
+import quire.security.Logins;
 
 /** One attempt to log in, in one SASL mechanism. Its steps may be slow, and come one at a time. */
 interface Conversation {
@@ -22,7 +23,10 @@ interface Conversation {
     Step next(String message);
 
     static Step conclude(Logins.Verdict verdict, Logins.Claim claim, Supplier<String> lastWord) {
-        return verdict == Logins.Verdict.ACCEPTED ? new Accepted(Objects.requireNonNull(claim.login()), lastWord.get().getBytes(UTF_8)) : new Refused(verdict);
+        return verdict == Logins.Verdict.ACCEPTED
+                ? new Accepted(
+                        Objects.requireNonNull(claim.login()), lastWord.get().getBytes(UTF_8))
+                : new Refused(verdict);
     }
 
     /** RFC 4616. Only ever inside TLS, since a port that takes logins has nothing else. */

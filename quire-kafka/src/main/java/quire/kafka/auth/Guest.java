@@ -1,26 +1,27 @@
 package quire.kafka.auth;
 
-import quire.kafka.quota.Allowance;
-import quire.security.Audit;
-import java.nio.ByteBuffer;
-import quire.kafka.Caller;
-import quire.kafka.net.Codec;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.Errors;
-import quire.kafka.net.Exchange;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
-import quire.model.Login;
-import quire.security.Logins;
-import org.jspecify.annotations.Nullable;
-import quire.kafka.net.Routes;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
-import quire.security.Scram;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
+import quire.kafka.net.Codec;
+import quire.kafka.net.Exchange;
+import quire.kafka.net.Routes;
 import quire.kafka.net.Visitor;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import quire.kafka.quota.Allowance;
+import quire.model.Login;
+import quire.security.Audit;
+import quire.security.Logins;
+import quire.security.Scram;
 
 /** One connection to a secure port. It gets one attempt to log in, and stays only while its login does. */
 final class Guest implements Visitor {
@@ -76,7 +77,8 @@ final class Guest implements Visitor {
 
     /** SaslHandshake. */
     void choose(Exchange exchange, ByteBuffer body) {
-        String mechanism = Codec.parse(new SaslHandshakeRequestData(), body, exchange.version()).mechanism();
+        String mechanism = Codec.parse(new SaslHandshakeRequestData(), body, exchange.version())
+                .mechanism();
         Errors error = Errors.NONE;
         if (conversation != null || login != null) {
             error = Errors.ILLEGAL_SASL_STATE;
@@ -87,9 +89,11 @@ final class Guest implements Visitor {
         } else if (mechanism.equals(PLAIN)) {
             conversation = new Conversation.Plain(lobby.logins, from);
         } else {
-            conversation = new ScramConversation(mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, lobby.logins, from);
+            conversation = new ScramConversation(
+                    mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, lobby.logins, from);
         }
-        exchange.reply(new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
+        exchange.reply(
+                new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
         if (error != Errors.NONE) {
             exchange.holdOthersBack();
             exchange.dismissClient();
@@ -98,7 +102,10 @@ final class Guest implements Visitor {
 
     /** SaslAuthenticate. */
     void prove(Exchange exchange, ByteBuffer body) {
-        String message = new String(Codec.parse(new SaslAuthenticateRequestData(), body, exchange.version()).authBytes(), UTF_8);
+        String message = new String(
+                Codec.parse(new SaslAuthenticateRequestData(), body, exchange.version())
+                        .authBytes(),
+                UTF_8);
         Conversation current = conversation;
         exchange.holdOthersBack();
         if (current == null) {
@@ -114,7 +121,9 @@ final class Guest implements Visitor {
         switch (step) {
             case Conversation.Challenge(byte[] bytes) -> goOn(exchange, bytes);
             case Conversation.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(exchange, bytes);
-            case Conversation.Refused(var verdict) when verdict == Logins.Verdict.WRONG -> refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "Wrong login or password.");
+            case Conversation.Refused(var verdict)
+            when verdict == Logins.Verdict.WRONG ->
+                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "Wrong login or password.");
             default -> {
                 // Clients give up for good after an error, but try again after a close, and these refusals pass.
                 exchange.finishWithoutReply();
@@ -129,7 +138,8 @@ final class Guest implements Visitor {
             return false;
         }
         if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant())) {
-            Audit.refusal(accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
+            Audit.refusal(
+                    accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
             return false;
         }
         lobby.exit(from);
@@ -145,7 +155,8 @@ final class Guest implements Visitor {
     }
 
     private static void refuse(Exchange exchange, Errors error, String message) {
-        exchange.reply(new SaslAuthenticateResponseData().setErrorCode(error.code()).setErrorMessage(message));
+        exchange.reply(
+                new SaslAuthenticateResponseData().setErrorCode(error.code()).setErrorMessage(message));
         exchange.dismissClient();
     }
 }

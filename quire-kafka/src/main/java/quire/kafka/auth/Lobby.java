@@ -1,25 +1,25 @@
 package quire.kafka.auth;
 
-import quire.kafka.quota.Accounts;
-import quire.kafka.quota.Allowance;
-import org.apache.kafka.common.protocol.ApiKeys;
 import io.netty.channel.Channel;
-import quire.kafka.net.Endpoint;
-import quire.kafka.net.Exchange;
-import java.util.HashMap;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.List;
-import quire.security.Logins;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import quire.kafka.net.Route;
-import quire.kafka.net.Routes;
 import java.util.Set;
 import java.util.stream.Stream;
-import quire.model.Tenants;
-import quire.security.Tls;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.net.Endpoint;
+import quire.kafka.net.Exchange;
+import quire.kafka.net.Route;
+import quire.kafka.net.Routes;
 import quire.kafka.net.Visitor;
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.Allowance;
+import quire.model.Tenants;
+import quire.security.Logins;
+import quire.security.Tls;
 
 /** Admits connections to a secure port, and bounds what they can take before they have logged in. */
 public final class Lobby implements Visitor.Reception {
@@ -42,10 +42,14 @@ public final class Lobby implements Visitor.Reception {
         this.logins = new Logins(tls, tenants);
         this.accounts = accounts;
         // Version 0 is refused, but librdkafka won't use version 1 unless both are advertised.
-        Route handshake = login(ApiKeys.SASL_HANDSHAKE, (exchange, body) -> guestOf(exchange).choose(exchange, body));
-        Route authenticate = login(ApiKeys.SASL_AUTHENTICATE, (exchange, body) -> guestOf(exchange).prove(exchange, body));
-        forMembers = new Routes(Stream.concat(routes.stream(), Stream.of(handshake, authenticate)).toList());
-        forStrangers = forMembers.only(Set.of(ApiKeys.API_VERSIONS, handshake.key(), authenticate.key()), MAX_FRAME_BYTES);
+        Route handshake = login(
+                ApiKeys.SASL_HANDSHAKE, (exchange, body) -> guestOf(exchange).choose(exchange, body));
+        Route authenticate = login(
+                ApiKeys.SASL_AUTHENTICATE, (exchange, body) -> guestOf(exchange).prove(exchange, body));
+        forMembers = new Routes(Stream.concat(routes.stream(), Stream.of(handshake, authenticate))
+                .toList());
+        forStrangers =
+                forMembers.only(Set.of(ApiKeys.API_VERSIONS, handshake.key(), authenticate.key()), MAX_FRAME_BYTES);
     }
 
     @Override
@@ -59,7 +63,8 @@ public final class Lobby implements Visitor.Reception {
 
     private synchronized boolean enter(InetAddress from) {
         String origin = Logins.originOf(from);
-        if (waiting >= MAX_WAITING || (waiting >= MAX_WAITING / 2 && waitingByOrigin.getOrDefault(origin, 0) >= FAIR_SHARE)) {
+        if (waiting >= MAX_WAITING
+                || (waiting >= MAX_WAITING / 2 && waitingByOrigin.getOrDefault(origin, 0) >= FAIR_SHARE)) {
             return false;
         }
         waiting++;

@@ -1,13 +1,13 @@
 package quire.kafka.auth;
 
-import quire.kafka.Caller;
 import java.util.Collection;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.function.Function;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
 
 /**
  * What a request asks to touch.
@@ -32,7 +32,13 @@ record Needs(boolean cluster, List<String> topics, List<String> groups) {
 
     /** @param name gives null for an item that names no topic */
     <T> Needs andTopics(@Nullable Collection<T> items, Function<T, @Nullable String> name) {
-        return items == null ? this : new Needs(cluster, Stream.concat(topics.stream(), items.stream().map(name).filter(Objects::nonNull)).toList(), groups);
+        return items == null
+                ? this
+                : new Needs(
+                        cluster,
+                        Stream.concat(topics.stream(), items.stream().map(name).filter(Objects::nonNull))
+                                .toList(),
+                        groups);
     }
 
     /** A request that asks for anything that it shouldn't is refused whole. */

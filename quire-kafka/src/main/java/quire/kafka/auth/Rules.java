@@ -1,11 +1,17 @@
 package quire.kafka.auth;
 
-import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import java.nio.ByteBuffer;
-import quire.kafka.net.Codec;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerProtocolAssignment;
@@ -20,31 +26,24 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeQuorumRequestData;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import java.util.function.Function;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
-import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
-import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.Uuid;
-
-import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.net.Codec;
 
 /**
  * What each API's requests need. Topics that are given by id aren't listed: their handlers look them up through {@link
@@ -67,11 +66,18 @@ final class Rules {
         rule(new CreateTopicsRequestData(), r -> Needs.topics(r.topics(), t -> t.name()));
         rule(new CreatePartitionsRequestData(), r -> Needs.topics(r.topics(), t -> t.name()));
         rule(new DeleteRecordsRequestData(), r -> Needs.topics(r.topics(), t -> t.name()));
-        rule(new DeleteTopicsRequestData(), r -> Needs.topics(r.topicNames(), name -> name).andTopics(r.topics(), t -> unlessById(t.name(), t.topicId())));
+        rule(
+                new DeleteTopicsRequestData(),
+                r -> Needs.topics(r.topicNames(), name -> name)
+                        .andTopics(r.topics(), t -> unlessById(t.name(), t.topicId())));
         rule(new DescribeLogDirsRequestData(), r -> Needs.NOTHING.andTopics(r.topics(), t -> t.topic()));
-        rule(new DescribeConfigsRequestData(), r -> settings(r.resources(), t -> t.resourceType(), t -> t.resourceName()));
+        rule(
+                new DescribeConfigsRequestData(),
+                r -> settings(r.resources(), t -> t.resourceType(), t -> t.resourceName()));
         rule(new AlterConfigsRequestData(), r -> settings(r.resources(), t -> t.resourceType(), t -> t.resourceName()));
-        rule(new IncrementalAlterConfigsRequestData(), r -> settings(r.resources(), t -> t.resourceType(), t -> t.resourceName()));
+        rule(
+                new IncrementalAlterConfigsRequestData(),
+                r -> settings(r.resources(), t -> t.resourceType(), t -> t.resourceName()));
 
         // Its reply is cut down instead.
         rule(new ListGroupsRequestData(), _ -> Needs.NOTHING);
@@ -81,12 +87,16 @@ final class Rules {
         rule(new HeartbeatRequestData(), r -> Needs.group(r.groupId()));
         rule(new LeaveGroupRequestData(), r -> Needs.group(r.groupId()));
         // The coordinator matches a pattern only against the topics that the caller may name.
-        rule(new ConsumerGroupHeartbeatRequestData(), r -> Needs.group(r.groupId()).andTopics(r.subscribedTopicNames(), name -> name));
+        rule(
+                new ConsumerGroupHeartbeatRequestData(),
+                r -> Needs.group(r.groupId()).andTopics(r.subscribedTopicNames(), name -> name));
         rule(new DescribeGroupsRequestData(), r -> Needs.groups(r.groups()));
         rule(new ConsumerGroupDescribeRequestData(), r -> Needs.groups(r.groupIds()));
         rule(new DeleteGroupsRequestData(), r -> Needs.groups(r.groupsNames()));
         rule(new OffsetDeleteRequestData(), r -> Needs.group(r.groupId()).andTopics(r.topics(), t -> t.name()));
-        rule(new OffsetCommitRequestData(), r -> Needs.group(r.groupId()).andTopics(r.topics(), t -> unlessById(t.name(), t.topicId())));
+        rule(
+                new OffsetCommitRequestData(),
+                r -> Needs.group(r.groupId()).andTopics(r.topics(), t -> unlessById(t.name(), t.topicId())));
         rule(new OffsetFetchRequestData(), Rules::committedOffsets);
     }
 
@@ -96,7 +106,8 @@ final class Rules {
     static Function<ApiMessage, Needs> of(ApiKeys key) {
         Function<ApiMessage, Needs> rule = BY_KEY.get(key);
         if (rule == null) {
-            throw new IllegalArgumentException(key + " can't be served until it has a rule in " + Rules.class.getName());
+            throw new IllegalArgumentException(
+                    key + " can't be served until it has a rule in " + Rules.class.getName());
         }
         return rule;
     }
@@ -110,8 +121,11 @@ final class Rules {
         return id.equals(Uuid.ZERO_UUID) ? name : null;
     }
 
-    private static <T> Needs settings(Collection<T> resources, Function<T, Byte> type, Function<T, @Nullable String> name) {
-        return resources.stream().allMatch(resource -> type.apply(resource) == ConfigResource.Type.TOPIC.id()) ? Needs.topics(resources, name) : Needs.OPERATOR;
+    private static <T> Needs settings(
+            Collection<T> resources, Function<T, Byte> type, Function<T, @Nullable String> name) {
+        return resources.stream().allMatch(resource -> type.apply(resource) == ConfigResource.Type.TOPIC.id())
+                ? Needs.topics(resources, name)
+                : Needs.OPERATOR;
     }
 
     /** Other kinds of coordinator are refused to everybody. */
@@ -119,15 +133,22 @@ final class Rules {
         if (request.keyType() != CoordinatorType.GROUP.id()) {
             return Needs.NOTHING;
         }
-        return request.coordinatorKeys().isEmpty() ? Needs.group(request.key()) : Needs.groups(request.coordinatorKeys());
+        return request.coordinatorKeys().isEmpty()
+                ? Needs.group(request.key())
+                : Needs.groups(request.coordinatorKeys());
     }
 
     private static Needs committedOffsets(OffsetFetchRequestData request) {
         if (request.groups().isEmpty()) {
             return Needs.group(request.groupId()).andTopics(request.topics(), t -> t.name());
         }
-        var topics = request.groups().stream().filter(group -> group.topics() != null).flatMap(group -> group.topics().stream()).toList();
-        return Needs.groups(request.groups().stream().map(group -> group.groupId()).toList()).andTopics(topics, t -> unlessById(t.name(), t.topicId()));
+        var topics = request.groups().stream()
+                .filter(group -> group.topics() != null)
+                .flatMap(group -> group.topics().stream())
+                .toList();
+        return Needs.groups(
+                        request.groups().stream().map(group -> group.groupId()).toList())
+                .andTopics(topics, t -> unlessById(t.name(), t.topicId()));
     }
 
     /**
@@ -135,17 +156,25 @@ final class Rules {
      * a member of the newer protocol joins the group, and would then tell which exist.
      */
     private static List<String> subscribed(JoinGroupRequestData request) {
-        return request.protocols().stream().flatMap(protocol -> embedded(new ConsumerProtocolSubscription(), protocol.metadata()).stream()).flatMap(subscription -> subscription.topics().stream()).toList();
+        return request.protocols().stream()
+                .flatMap(protocol -> embedded(new ConsumerProtocolSubscription(), protocol.metadata()).stream())
+                .flatMap(subscription -> subscription.topics().stream())
+                .toList();
     }
 
     private static List<String> assigned(SyncGroupRequestData request) {
-        return request.assignments().stream().flatMap(member -> embedded(new ConsumerProtocolAssignment(), member.assignment()).stream()).flatMap(assignment -> assignment.assignedPartitions().stream()).map(topic -> topic.topic()).toList();
+        return request.assignments().stream()
+                .flatMap(member -> embedded(new ConsumerProtocolAssignment(), member.assignment()).stream())
+                .flatMap(assignment -> assignment.assignedPartitions().stream())
+                .map(topic -> topic.topic())
+                .toList();
     }
 
     /** Every version begins like the first. Empty for another kind of group, whose bytes the coordinator can't read either. */
     private static <M extends ApiMessage> Optional<M> embedded(M empty, byte[] bytes) {
         try {
-            return Optional.of(Codec.parse(empty, ByteBuffer.wrap(bytes).position(Short.BYTES), (short) 0, Integer.MAX_VALUE));
+            return Optional.of(
+                    Codec.parse(empty, ByteBuffer.wrap(bytes).position(Short.BYTES), (short) 0, Integer.MAX_VALUE));
         } catch (RuntimeException _) {
             return Optional.empty();
         }

@@ -1,20 +1,23 @@
 package quire.kafka.auth;
 
-import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.InetAddress;
+import java.util.Base64;
 import java.util.List;
-import quire.security.Logins;
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quire.security.Logins;
 import quire.security.Scram;
 import quire.security.Verifier;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The server's side of RFC 5802, without channel binding. Kafka's own refuses older releases of librdkafka. */
 final class ScramConversation implements Conversation {
-    private static final Pattern FIRST = Pattern.compile("(?<header>[ny],(?:a=(?<as>[^,]*))?,)(?<bare>n=(?<name>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?)");
-    private static final Pattern LAST = Pattern.compile("(?<signed>c=(?<header>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?),p=(?<proof>[^,]+)");
+    private static final Pattern FIRST =
+            Pattern.compile("(?<header>[ny],(?:a=(?<as>[^,]*))?,)(?<bare>n=(?<name>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?)");
+    private static final Pattern LAST =
+            Pattern.compile("(?<signed>c=(?<header>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?),p=(?<proof>[^,]+)");
 
     private record Opening(Logins.Claim claim, String header, String clientNonce, String nonce, String transcript) {}
 
@@ -40,14 +43,22 @@ final class ScramConversation implements Conversation {
         }
         Logins.Claim claim = logins.claim(first.group("name"));
         String nonce = first.group("nonce") + Verifier.newPassword();
-        String challenge = "r=" + nonce + ",s=" + base64(claim.verifier().salt()) + ",i=" + claim.verifier().iterations();
-        opening = new Opening(claim, base64(first.group("header").getBytes(UTF_8)), first.group("nonce"), nonce, first.group("bare") + "," + challenge);
+        String challenge = "r=" + nonce + ",s=" + base64(claim.verifier().salt()) + ",i="
+                + claim.verifier().iterations();
+        opening = new Opening(
+                claim,
+                base64(first.group("header").getBytes(UTF_8)),
+                first.group("nonce"),
+                nonce,
+                first.group("bare") + "," + challenge);
         return new Challenge(challenge.getBytes(UTF_8));
     }
 
     private Step finish(Opening opened, Matcher last) {
         // librdkafka before 2.6.1 sends its own part of the nonce twice.
-        if (!last.matches() || !last.group("header").equals(opened.header) || !List.of(opened.nonce, opened.clientNonce + opened.nonce).contains(last.group("nonce"))) {
+        if (!last.matches()
+                || !last.group("header").equals(opened.header)
+                || !List.of(opened.nonce, opened.clientNonce + opened.nonce).contains(last.group("nonce"))) {
             return MALFORMED;
         }
         byte[] proof;
@@ -57,7 +68,10 @@ final class ScramConversation implements Conversation {
             return MALFORMED;
         }
         String transcript = opened.transcript + "," + last.group("signed");
-        return Conversation.conclude(logins.judge(opened.claim, from, verifier -> verifier.acceptsProof(scram, transcript, proof)), opened.claim, () -> "v=" + base64(opened.claim.verifier().sign(scram, transcript)));
+        return Conversation.conclude(
+                logins.judge(opened.claim, from, verifier -> verifier.acceptsProof(scram, transcript, proof)),
+                opened.claim,
+                () -> "v=" + base64(opened.claim.verifier().sign(scram, transcript)));
     }
 
     private static String base64(byte[] bytes) {

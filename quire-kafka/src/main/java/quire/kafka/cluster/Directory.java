@@ -1,7 +1,5 @@
 package quire.kafka.cluster;
 
-import quire.kafka.Caller;
-
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.kafka.Caller;
 import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -30,12 +29,12 @@ public final class Directory {
     private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
     private static final Location CLIENT_IS_AHEAD = new Location.Elsewhere(Errors.UNKNOWN_LEADER_EPOCH);
     private static final Location FORBIDDEN = new Location.Elsewhere(Errors.TOPIC_AUTHORIZATION_FAILED);
-private static final Location UNKNOWN_NAME = new Location.Unknown(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    private static final Location UNKNOWN_NAME = new Location.Unknown(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     private static final Location UNKNOWN_ID = new Location.Unknown(Errors.UNKNOWN_TOPIC_ID);
 
     private final Broker broker;
     private final SharedSync sync;
-private final Caller caller;
+    private final Caller caller;
 
     /** @param leaderEpoch the one that the client knows, or {@link #NO_EPOCH} */
     public record Question(PartitionRef partition, int leaderEpoch) {}
@@ -43,28 +42,28 @@ private final Caller caller;
     public record LeaderHint(NodeInfo node, int epoch) {}
 
     public Directory(Broker broker) {
-this(broker, new SharedSync(broker), Caller.ANYONE);
-}
+        this(broker, new SharedSync(broker), Caller.ANYONE);
+    }
 
-private Directory(Broker broker, SharedSync sync, Caller caller) {
-this.broker = broker;
-this.sync = sync;
-this.caller = caller;
-}
+    private Directory(Broker broker, SharedSync sync, Caller caller) {
+        this.broker = broker;
+        this.sync = sync;
+        this.caller = caller;
+    }
 
-/** A view that has no topics but the caller's. */
-public Directory seenBy(Caller viewer) {
-return viewer == caller ? this : new Directory(broker, sync, viewer);
-}
+    /** A view that has no topics but the caller's. */
+    public Directory seenBy(Caller viewer) {
+        return viewer == caller ? this : new Directory(broker, sync, viewer);
+    }
 
-public Caller caller() {
-return caller;
-}
+    public Caller caller() {
+        return caller;
+    }
 
-public List<Topic> topics() {
-String tenant = caller.tenant();
-return tenant == null ? List.copyOf(catalog().topics()) : catalog().topicsOf(tenant);
-}
+    public List<Topic> topics() {
+        String tenant = caller.tenant();
+        return tenant == null ? List.copyOf(catalog().topics()) : catalog().topicsOf(tenant);
+    }
 
     public Broker broker() {
         return broker;

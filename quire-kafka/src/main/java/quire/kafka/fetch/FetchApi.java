@@ -37,7 +37,8 @@ public final class FetchApi implements Broker.Listener {
                 key.latestVersion(false),
                 MAX_FRAME_BYTES,
                 1,
-                (loop, caller) -> new Session(directory.seenBy(caller), watches.get(loops.indexOf(loop)), spareCursors));
+                (loop, caller) ->
+                        new Session(directory.seenBy(caller), watches.get(loops.indexOf(loop)), spareCursors));
     }
 
     public long parkedFetches() {

@@ -1,8 +1,5 @@
 package quire.kafka.fetch;
 
-import quire.kafka.cluster.PartitionRef;
-import quire.model.Topic;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,9 +8,11 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
+import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Alarms;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Loop;
+import quire.model.Topic;
 
 /** One Fetch request. It looks at the session's queued cursors, then answers, or parks until more are queued. */
 final class Poll implements Runnable {
@@ -227,19 +226,20 @@ final class Poll implements Runnable {
     }
 
     private void chargeReads() {
-for (Portion portion : portions) {
-PartitionRef partition = portion.cursor.partition;
-Topic topic = portion.records == null ? null : session.directory.topic(partition.name(), partition.topicId());
-if (topic != null && portion.records != null) {
-exchange.allowance().chargeRead(topic, portion.records.sizeInBytes());
-}
-}
-}
+        for (Portion portion : portions) {
+            PartitionRef partition = portion.cursor.partition;
+            Topic topic =
+                    portion.records == null ? null : session.directory.topic(partition.name(), partition.topicId());
+            if (topic != null && portion.records != null) {
+                exchange.allowance().chargeRead(topic, portion.records.sizeInBytes());
+            }
+        }
+    }
 
-private void answer() {
-if (exchange.allowance().isMetered()) {
-chargeReads();
-}
+    private void answer() {
+        if (exchange.allowance().isMetered()) {
+            chargeReads();
+        }
         var response = FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
         // Whatever was not quietly at its end is looked at again next time, starting with those that got nothing.
         for (Portion portion : portions) {

@@ -85,8 +85,8 @@ public final class ClientPort {
     }
 
     private void accept(SocketChannel channel, Visitor.Reception reception) {
-Visitor visitor = admitsClients.getAsBoolean() ? reception.receive(channel) : null;
-if (visitor != null) {
+        Visitor visitor = admitsClients.getAsBoolean() ? reception.receive(channel) : null;
+        if (visitor != null) {
             Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
             channel.pipeline().addLast(new Connection(channel, loop, visitor));
         } else {

@@ -1,13 +1,11 @@
 package quire.kafka.net;
 
-import quire.kafka.quota.Allowance;
-import io.netty.handler.ssl.SslHandler;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -19,6 +17,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.kafka.quota.Allowance;
 
 /** One client. Starts its requests in order, without waiting for their answers, and stops reading when it can't. */
 final class Connection extends ChannelInboundHandlerAdapter {
@@ -34,9 +33,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int SCARCE_STALL_SECONDS = 3;
 
     /** A quota may be raised while its debt is being paid. */
-private static final int RECHECK_QUOTA_MILLIS = 1000;
+    private static final int RECHECK_QUOTA_MILLIS = 1000;
 
-private enum State {
+    private enum State {
         OPEN,
         /** Starts nothing more, and closes when all is answered. */
         DISMISSED,
@@ -53,15 +52,15 @@ private enum State {
 
     final Loop loop;
     final InetSocketAddress client;
-final Visitor visitor;
-final Allowance allowance;
+    final Visitor visitor;
+    final Allowance allowance;
     private final SocketChannel channel;
-    
+
     private final Inbox inbox;
     private final Outbox outbox;
     private final List<Lane> lanes = new ArrayList<>(2);
     private final Alarms.Alarm throttleAlarm = new Alarms.Alarm(this::attendSoon);
-private State state = State.OPEN;
+    private State state = State.OPEN;
     private Progress progress = Progress.NEEDS_BYTES;
     private boolean attentionDue;
     private boolean held;
@@ -75,12 +74,13 @@ private State state = State.OPEN;
         this.channel = channel;
         this.loop = loop;
         this.visitor = visitor;
-allowance = visitor.allowance();
+        allowance = visitor.allowance();
         client = channel.remoteAddress();
         inbox = new Inbox(loop.allocator());
         outbox = new Outbox(channel, loop, this::attendSoon);
         waitingSinceSeconds = loop.seconds();
-        channel.config().setRecvByteBufAllocator(new ReadSizes(channel.pipeline().get(SslHandler.class) != null));
+        channel.config()
+                .setRecvByteBufAllocator(new ReadSizes(channel.pipeline().get(SslHandler.class) != null));
         loop.add(this);
     }
 
@@ -103,7 +103,7 @@ allowance = visitor.allowance();
     public void channelInactive(ChannelHandlerContext context) {
         state = state == State.OPEN ? State.ABANDONED : State.CLOSED;
         loop.remove(this);
-visitor.left();
+        visitor.left();
         lanes.forEach(lane -> lane.endpoint.closed());
         attendSoon();
     }
@@ -205,18 +205,18 @@ visitor.left();
     }
 
     /** Some clients ignore the throttle time in replies, so a quota is enforced by leaving requests unread. */
-private boolean isThrottled(Lane lane) {
-int waitMillis = allowance.waitMillis(lane.route.key());
-if (waitMillis > 0 && state == State.ABANDONED) {
-// Nothing else would bound what departed clients leave waiting.
-state = State.CLOSED;
-} else if (waitMillis > 0) {
-loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
-}
-return waitMillis > 0;
-}
+    private boolean isThrottled(Lane lane) {
+        int waitMillis = allowance.waitMillis(lane.route.key());
+        if (waitMillis > 0 && state == State.ABANDONED) {
+            // Nothing else would bound what departed clients leave waiting.
+            state = State.CLOSED;
+        } else if (waitMillis > 0) {
+            loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
+        }
+        return waitMillis > 0;
+    }
 
-private void start(Lane lane) {
+    private void start(Lane lane) {
         ByteBuffer frame = inbox.frame();
         Exchange exchange = new Exchange(this, lane, RequestHeader.parse(frame), reservedBytes);
         inbox.skipFrame();
@@ -224,7 +224,7 @@ private void start(Lane lane) {
         lane.started();
         outbox.expect(exchange);
         loop.counters.requests.add(1);
-allowance.chargeRequest();
+        allowance.chargeRequest();
         try {
             lane.endpoint.serve(exchange, frame);
         } catch (RuntimeException e) {
@@ -282,9 +282,9 @@ allowance.chargeRequest();
     }
 
     boolean isOverdue() {
-if (visitor.mustLeave()) {
-return true;
-}
+        if (visitor.mustLeave()) {
+            return true;
+        }
         long stall = loop.config.stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
         if (outbox.stalledSeconds() > (loop.replies().isExhausted() ? scarceStall : stall)) {
@@ -323,10 +323,10 @@ return true;
 
         private final int leastBytes;
 
-/** @param encrypted if so, a frame's last byte may lie at the far end of a TLS record */
-ReadSizes(boolean encrypted) {
-super(READS_PER_TURN);
-leastBytes = encrypted ? USUAL_BYTES : 1;
+        /** @param encrypted if so, a frame's last byte may lie at the far end of a TLS record */
+        ReadSizes(boolean encrypted) {
+            super(READS_PER_TURN);
+            leastBytes = encrypted ? USUAL_BYTES : 1;
         }
 
         @Override

@@ -1,7 +1,5 @@
 package quire.kafka.net;
 
-import quire.kafka.quota.Allowance;
-
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -10,11 +8,11 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.RequestContext;
+import quire.kafka.quota.Allowance;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class Exchange {
@@ -45,14 +43,14 @@ public final class Exchange {
     }
 
     public Visitor visitor() {
-return connection.visitor;
-}
+        return connection.visitor;
+    }
 
-public Allowance allowance() {
-return connection.allowance;
-}
+    public Allowance allowance() {
+        return connection.allowance;
+    }
 
-public Loop loop() {
+    public Loop loop() {
         return connection.loop;
     }
 
@@ -75,14 +73,14 @@ public Loop loop() {
 
     void reply(ApiMessage response, short version) {
         finish(encode(response, version));
-}
+    }
 
-private Reply encode(ApiMessage response, short version) {
-int throttleMillis = allowance().waitMillis(header.apiKey());
-if (throttleMillis > 0) {
-ThrottleNotice.add(response, version, throttleMillis);
-}
-return Reply.encode(header, response, version, loop().allocator());
+    private Reply encode(ApiMessage response, short version) {
+        int throttleMillis = allowance().waitMillis(header.apiKey());
+        if (throttleMillis > 0) {
+            ThrottleNotice.add(response, version, throttleMillis);
+        }
+        return Reply.encode(header, response, version, loop().allocator());
     }
 
     public void finishWithoutReply() {

@@ -1,11 +1,9 @@
 package quire.kafka.net;
 
 import java.util.function.BiFunction;
-import quire.kafka.Caller;
-
-import java.util.function.Function;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.kafka.ApiHandler;
+import quire.kafka.Caller;
 
 /**
  * An API that the server advertises, and its limits.
@@ -23,14 +21,19 @@ public record Route(
     public static Route to(ApiHandler handler) {
         Endpoint endpoint = new HandlerEndpoint(handler);
         return new Route(
-                handler.key(), handler.minVersion(), handler.maxVersion(), handler.maxFrameBytes(), 256, (_, _) -> endpoint);
+                handler.key(),
+                handler.minVersion(),
+                handler.maxVersion(),
+                handler.maxFrameBytes(),
+                256,
+                (_, _) -> endpoint);
     }
 
     Route withFramesUpTo(int bytes) {
-return new Route(key, minVersion, maxVersion, bytes, maxUnanswered, endpoints);
-}
+        return new Route(key, minVersion, maxVersion, bytes, maxUnanswered, endpoints);
+    }
 
-boolean serves(short version) {
+    boolean serves(short version) {
         return version >= minVersion && version <= maxVersion;
     }
 }

@@ -1,12 +1,11 @@
 package quire.kafka.net;
 
-import java.util.Set;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
@@ -23,30 +22,33 @@ public final class Routes {
     private final ApiVersionsResponseData versions;
     private final ApiVersionsResponseData versionsForNewerClient;
     private final boolean restricted;
-private Route refusal = new Route(ApiKeys.API_VERSIONS, (short) 0, (short) 0, 64 << 10, 1, (_, _) -> this::refuse);
+    private Route refusal = new Route(ApiKeys.API_VERSIONS, (short) 0, (short) 0, 64 << 10, 1, (_, _) -> this::refuse);
 
     public Routes(List<Route> routes) {
         restricted = false;
-routes.forEach(this::add);
-        add(new Route(ApiKeys.API_VERSIONS, (short) 0, LATEST_API_VERSIONS, 64 << 10, 16, (_, _) -> this::listVersions));
+        routes.forEach(this::add);
+        add(new Route(
+                ApiKeys.API_VERSIONS, (short) 0, LATEST_API_VERSIONS, 64 << 10, 16, (_, _) -> this::listVersions));
         versions = versions(Errors.NONE);
         versionsForNewerClient = versions(Errors.UNSUPPORTED_VERSION);
     }
 
     private Routes(Routes all, Set<ApiKeys> keys, int maxFrameBytes) {
-restricted = true;
-all.byKey.values().stream().filter(route -> keys.contains(route.key())).forEach(route -> byKey.put(route.key(), route.withFramesUpTo(maxFrameBytes)));
-refusal = refusal.withFramesUpTo(maxFrameBytes);
-versions = all.versions;
-versionsForNewerClient = all.versionsForNewerClient;
-}
+        restricted = true;
+        all.byKey.values().stream()
+                .filter(route -> keys.contains(route.key()))
+                .forEach(route -> byKey.put(route.key(), route.withFramesUpTo(maxFrameBytes)));
+        refusal = refusal.withFramesUpTo(maxFrameBytes);
+        versions = all.versions;
+        versionsForNewerClient = all.versionsForNewerClient;
+    }
 
-/** Advertises the same, but closes the connection, with the request unread, on any API but these. */
-public Routes only(Set<ApiKeys> keys, int maxFrameBytes) {
-return new Routes(this, keys, maxFrameBytes);
-}
+    /** Advertises the same, but closes the connection, with the request unread, on any API but these. */
+    public Routes only(Set<ApiKeys> keys, int maxFrameBytes) {
+        return new Routes(this, keys, maxFrameBytes);
+    }
 
-private void add(Route route) {
+    private void add(Route route) {
         if (byKey.put(route.key(), route) != null) {
             throw new IllegalArgumentException(route.key() + " has two handlers");
         }
@@ -60,9 +62,9 @@ private void add(Route route) {
     /** @throws IllegalArgumentException if Kafka has no such API */
     Route find(short key, short version) {
         Route route = byKey.get(ApiKeys.forId(key));
-if (route == null && restricted) {
-throw new IllegalArgumentException(ApiKeys.forId(key) + " came before a login");
-}
+        if (route == null && restricted) {
+            throw new IllegalArgumentException(ApiKeys.forId(key) + " came before a login");
+        }
         return route != null && route.serves(version) ? route : refusal;
     }
 

@@ -1,9 +1,9 @@
 package quire.kafka.net;
 
-import quire.kafka.quota.Allowance;
-import quire.kafka.Caller;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
+import quire.kafka.quota.Allowance;
 
 /** What the port knows of whoever is on one connection. For the connection's loop only. */
 public interface Visitor {
@@ -24,7 +24,8 @@ public interface Visitor {
     /** Meets each new connection. */
     interface Reception {
         /** Null turns it away. May put handlers ahead of the connection's own. */
-        @Nullable Visitor receive(Channel channel);
+        @Nullable
+        Visitor receive(Channel channel);
     }
 
     /** While authentication is off. */

@@ -194,8 +194,8 @@ final class ProduceCall {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
         } else if (refused.wouldOvertake(write.partition, batch)) {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch was refused, and must be sent again first.");
-} else if (!exchange.allowance().tryWrite(here.topic(), batch.length)) {
-write.refuse(Errors.POLICY_VIOLATION, "The tenant has stored all that its quota allows.");
+        } else if (!exchange.allowance().tryWrite(here.topic(), batch.length)) {
+            write.refuse(Errors.POLICY_VIOLATION, "The tenant has stored all that its quota allows.");
         } else {
             write.batch = null;
             unfinished.incrementAndGet();

@@ -142,9 +142,9 @@ public final class MetadataApi implements Endpoint {
             return Errors.INVALID_TOPIC_EXCEPTION;
         }
         if (!byId && !directory.caller().mayName(missing.name())) {
-return Errors.TOPIC_AUTHORIZATION_FAILED;
-}
-if (!certain) {
+            return Errors.TOPIC_AUTHORIZATION_FAILED;
+        }
+        if (!certain) {
             return Errors.LEADER_NOT_AVAILABLE;
         }
         return byId ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
@@ -153,7 +153,8 @@ if (!certain) {
     private List<String> missingNames(List<MetadataRequestTopic> wanted) {
         return wanted.stream()
                 .filter(topic -> topic.topicId().equals(Uuid.ZERO_UUID) && topic.name() != null && find(topic) == null)
-                .map(MetadataRequestTopic::name).filter(directory.caller()::mayName)
+                .map(MetadataRequestTopic::name)
+                .filter(directory.caller()::mayName)
                 .toList();
     }
 

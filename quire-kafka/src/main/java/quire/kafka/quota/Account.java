@@ -1,11 +1,11 @@
 package quire.kafka.quota;
 
 import java.util.Arrays;
-import quire.security.Bucket;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import quire.model.Quota;
 import quire.model.Tenants;
-import java.util.concurrent.TimeUnit;
+import quire.security.Bucket;
 
 /** What one tenant has used on this node. All its connections share it. */
 final class Account {
@@ -71,7 +71,13 @@ final class Account {
     }
 
     synchronized Usage usage(long stored) {
-        return new Usage(tenant, totals[Quota.BYTES_IN.ordinal()], totals[Quota.BYTES_OUT.ordinal()], totals[Quota.REQUESTS.ordinal()], connections, stored);
+        return new Usage(
+                tenant,
+                totals[Quota.BYTES_IN.ordinal()],
+                totals[Quota.BYTES_OUT.ordinal()],
+                totals[Quota.REQUESTS.ordinal()],
+                connections,
+                stored);
     }
 
     private long limit(Quota quota) {

@@ -1,15 +1,15 @@
 package quire.kafka.quota;
 
-import quire.broker.Broker;
-import java.util.concurrent.ConcurrentHashMap;
-import quire.broker.LedJournal;
 import java.util.List;
 import java.util.Map;
-import quire.model.Quota;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import quire.broker.Broker;
+import quire.broker.LedJournal;
+import quire.model.Quota;
 import quire.model.Tenants;
 import quire.model.Topic;
-import java.util.TreeSet;
 
 /** The accounts of the tenants that have used this node. Any thread may call it. */
 public final class Accounts {
@@ -32,7 +32,9 @@ public final class Accounts {
 
     Account of(String tenant) {
         Account account = byTenant.get(tenant);
-        return account != null ? account : byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, () -> storedBytes(tenant)));
+        return account != null
+                ? account
+                : byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, () -> storedBytes(tenant)));
     }
 
     /** Of every tenant that has used this node or has data here. It visits every partition, so is not for a loop. */
@@ -40,12 +42,17 @@ public final class Accounts {
         Set<String> names = new TreeSet<>(byTenant.keySet());
         broker.cluster().catalog().topics().forEach(topic -> names.add(topic.tenant()));
         names.remove(Topic.GROUPS);
-        return names.stream().map(this::usage).filter(usage -> usage.storedBytes() > 0 || byTenant.containsKey(usage.tenant())).toList();
+        return names.stream()
+                .map(this::usage)
+                .filter(usage -> usage.storedBytes() > 0 || byTenant.containsKey(usage.tenant()))
+                .toList();
     }
 
     public Usage usage(String tenant) {
         Account account = byTenant.get(tenant);
-        return account == null ? new Usage(tenant, 0, 0, 0, 0, storedBytes(tenant)) : account.usage(storedBytes(tenant));
+        return account == null
+                ? new Usage(tenant, 0, 0, 0, 0, storedBytes(tenant))
+                : account.usage(storedBytes(tenant));
     }
 
     private long storedBytes(String tenant) {

@@ -1,29 +1,30 @@
 package quire.kafka.quota;
 
-import quire.kafka.ApiHandler;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import java.util.stream.Collectors;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.protocol.Errors;
-import java.util.HashMap;
 import org.apache.kafka.common.message.JoinGroupRequestData;
-import java.util.List;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import java.util.Optional;
-import quire.model.Quota;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
+import quire.model.Quota;
 import quire.model.Topic;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 /**
  * Limits the groups that a tenant has on this node. A request for a group that is known to be here passes at once. For
@@ -52,7 +53,9 @@ public final class GroupQuota {
         return handlers.stream()
                 .filter(handler -> handler.key() == ApiKeys.LIST_GROUPS)
                 .findFirst()
-                .map(list -> handlers.stream().map(new GroupQuota(accounts, list)::limit).toList())
+                .map(list -> handlers.stream()
+                        .map(new GroupQuota(accounts, list)::limit)
+                        .toList())
                 .orElse(handlers);
     }
 
@@ -62,7 +65,8 @@ public final class GroupQuota {
             if (group == null || accounts.limit(Topic.tenantOf(group), Quota.GROUPS) == Quota.UNLIMITED) {
                 return handler.action().apply(context, request);
             }
-            return rolls.computeIfAbsent(Topic.tenantOf(group), Roll::new).admit(group, context, () -> handler.action().apply(context, request));
+            return rolls.computeIfAbsent(Topic.tenantOf(group), Roll::new)
+                    .admit(group, context, () -> handler.action().apply(context, request));
         });
     }
 
@@ -79,14 +83,19 @@ public final class GroupQuota {
     private synchronized CompletableFuture<Map<String, Set<String>>> list(RequestContext context) {
         if (listing.isDone() && System.nanoTime() - listedNanos >= LISTING_NANOS) {
             listedNanos = System.nanoTime();
-            listing = listGroups.action().apply(context, new ListGroupsRequestData()).thenApplyAsync(response -> byTenant((ListGroupsResponseData) response), context.background());
+            listing = listGroups
+                    .action()
+                    .apply(context, new ListGroupsRequestData())
+                    .thenApplyAsync(response -> byTenant((ListGroupsResponseData) response), context.background());
         }
         return listing;
     }
 
     private static Map<String, Set<String>> byTenant(ListGroupsResponseData response) {
         Errors.forCode(response.errorCode()).maybeThrow();
-        return response.groups().stream().map(ListGroupsResponseData.ListedGroup::groupId).collect(Collectors.groupingBy(Topic::tenantOf, Collectors.toSet()));
+        return response.groups().stream()
+                .map(ListGroupsResponseData.ListedGroup::groupId)
+                .collect(Collectors.groupingBy(Topic::tenantOf, Collectors.toSet()));
     }
 
     /** One tenant's groups, with when each was let in. */
@@ -101,16 +110,22 @@ public final class GroupQuota {
             this.tenant = tenant;
         }
 
-        synchronized CompletableFuture<? extends ApiMessage> admit(String group, RequestContext context, Supplier<CompletableFuture<? extends ApiMessage>> serve) {
+        synchronized CompletableFuture<? extends ApiMessage> admit(
+                String group, RequestContext context, Supplier<CompletableFuture<? extends ApiMessage>> serve) {
             if (last.isDone() && admittedNanos.containsKey(group)) {
                 return serve.get();
             }
-            CompletableFuture<Optional<Set<String>>> listed = list(context).handle((all, failure) -> failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
+            CompletableFuture<Optional<Set<String>>> listed = list(context)
+                    .handle((all, failure) ->
+                            failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
             CompletableFuture<CompletableFuture<? extends ApiMessage>> started = last.handle((_, _) -> tenant)
-                    .thenCombineAsync(listed, (_, present) -> {
-                        enrol(group, present);
-                        return serve.get();
-                    }, context.executor());
+                    .thenCombineAsync(
+                            listed,
+                            (_, present) -> {
+                                enrol(group, present);
+                                return serve.get();
+                            },
+                            context.executor());
             last = started;
             return started.thenCompose(reply -> reply.thenApply(ApiMessage.class::cast));
         }
@@ -118,14 +133,17 @@ public final class GroupQuota {
         private synchronized void enrol(String group, Optional<Set<String>> present) {
             long now = System.nanoTime();
             present.ifPresent(groups -> {
-                admittedNanos.entrySet().removeIf(known -> now - known.getValue() > SETTLING_NANOS && !groups.contains(known.getKey()));
+                admittedNanos
+                        .entrySet()
+                        .removeIf(known -> now - known.getValue() > SETTLING_NANOS && !groups.contains(known.getKey()));
                 groups.forEach(each -> admittedNanos.putIfAbsent(each, now - SETTLING_NANOS));
             });
             long limit = accounts.limit(tenant, Quota.GROUPS);
             if (!admittedNanos.containsKey(group) && admittedNanos.size() >= limit) {
                 throw present.isEmpty()
                         ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()
-                        : Errors.GROUP_AUTHORIZATION_FAILED.exception("Tenant %s may have at most %d groups on a node.".formatted(tenant, limit));
+                        : Errors.GROUP_AUTHORIZATION_FAILED.exception(
+                                "Tenant %s may have at most %d groups on a node.".formatted(tenant, limit));
             }
             admittedNanos.putIfAbsent(group, now);
         }

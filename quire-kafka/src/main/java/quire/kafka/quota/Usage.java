@@ -7,6 +7,12 @@ package quire.kafka.quota;
  */
 public record Usage(String tenant, long bytesIn, long bytesOut, long requests, long connections, long storedBytes) {
     public Usage plus(Usage other) {
-        return new Usage(tenant, bytesIn + other.bytesIn, bytesOut + other.bytesOut, requests + other.requests, connections + other.connections, storedBytes + other.storedBytes);
+        return new Usage(
+                tenant,
+                bytesIn + other.bytesIn,
+                bytesOut + other.bytesOut,
+                requests + other.requests,
+                connections + other.connections,
+                storedBytes + other.storedBytes);
     }
 }

@@ -1,36 +1,37 @@
 package quire.system.security;
 
-import quire.model.Address;
-import org.apache.kafka.clients.admin.Admin;
-import quire.system.Await;
-import quire.security.DevelopmentSecrets;
-import quire.system.Distribution;
-import java.time.Duration;
-import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
-import java.util.List;
-import quire.cli.LocalLayout;
-import java.util.Map;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import quire.security.Pem;
-import quire.system.Processes;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
-import quire.security.Secrets;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
+import org.apache.kafka.clients.admin.Admin;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quire.cli.LocalLayout;
+import quire.model.Address;
+import quire.security.DevelopmentSecrets;
+import quire.security.Pem;
+import quire.security.Secrets;
 import quire.security.Tls;
-import static org.assertj.core.api.Assertions.assertThat;
+import quire.system.Await;
+import quire.system.Distribution;
+import quire.system.Processes;
 
 class NodeCertificatesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     private static final Duration GLANCE = Duration.ofMillis(300);
 
-@TempDir
+    @TempDir
     Path dir;
 
     @Test
@@ -46,11 +47,14 @@ class NodeCertificatesTest {
             Files.copy(trusted.resolve(Secrets.OPERATORS), foreign.resolve(Secrets.OPERATORS));
 
             Address first = cluster.layout.address(1);
-            try (Tls stranger = Tls.watch(foreign); Tls member = Tls.watch(trusted)) {
+            try (Tls stranger = Tls.watch(foreign);
+                    Tls member = Tls.watch(trusted)) {
                 for (int port : List.of(first.peerPort(), first.quorumPort())) {
                     assertThat(isAdmitted(member.nodeSockets(), port, GLANCE)).isTrue();
-                    assertThat(isAdmitted(stranger.nodeSockets(), port, PATIENCE)).isFalse();
-                    assertThat(isAdmitted(Pem.trusting(both).getSocketFactory(), port, PATIENCE)).isFalse();
+                    assertThat(isAdmitted(stranger.nodeSockets(), port, PATIENCE))
+                            .isFalse();
+                    assertThat(isAdmitted(Pem.trusting(both).getSocketFactory(), port, PATIENCE))
+                            .isFalse();
                 }
             }
 
@@ -58,23 +62,46 @@ class NodeCertificatesTest {
             Process impostor = start(five.set("security.dir", foreign), 4);
             Process plain = start(five.setAll(Map.of("auth", "none", "security.dir", "")), 5);
             try {
-                Await.until("both are running", PATIENCE, () -> Files.readString(five.log(4)).contains("is listening") && Files.readString(five.log(5)).contains("is listening"));
+                Await.until(
+                        "both are running",
+                        PATIENCE,
+                        () -> Files.readString(five.log(4)).contains("is listening")
+                                && Files.readString(five.log(5)).contains("is listening"));
                 long refusals = refusals(cluster);
-                Await.until("the impostor has been turned away many times", PATIENCE, () -> refusals(cluster) > refusals + 30);
+                Await.until(
+                        "the impostor has been turned away many times",
+                        PATIENCE,
+                        () -> refusals(cluster) > refusals + 30);
                 assertThat(nodes(cluster)).containsExactly(1, 2, 3);
 
                 Secrets.writePrivately(cluster.authorities(), both);
-                Await.until("the newly trusted node has joined", PATIENCE, () -> nodes(cluster).equals(List.of(1, 2, 3, 4)));
+                Await.until(
+                        "the newly trusted node has joined",
+                        PATIENCE,
+                        () -> nodes(cluster).equals(List.of(1, 2, 3, 4)));
 
-                Files.copy(foreign.resolve(Secrets.NODE_CHAIN), trusted.resolve(Secrets.NODE_CHAIN), StandardCopyOption.REPLACE_EXISTING);
-                Await.until("half a renewal is noticed", PATIENCE, () -> cluster.logs().contains("doesn't match its certificate"));
+                Files.copy(
+                        foreign.resolve(Secrets.NODE_CHAIN),
+                        trusted.resolve(Secrets.NODE_CHAIN),
+                        StandardCopyOption.REPLACE_EXISTING);
+                Await.until(
+                        "half a renewal is noticed",
+                        PATIENCE,
+                        () -> cluster.logs().contains("doesn't match its certificate"));
                 assertThat(cluster.get(1, "health/live", null).statusCode()).isEqualTo(200);
 
-                Files.copy(foreign.resolve(Secrets.NODE_KEY), trusted.resolve(Secrets.NODE_KEY), StandardCopyOption.REPLACE_EXISTING);
-                Await.until("clients are shown the new certificate", PATIENCE, () -> isAdmitted(Pem.trusting(foreignAuthority).getSocketFactory(), first.port(), GLANCE));
+                Files.copy(
+                        foreign.resolve(Secrets.NODE_KEY),
+                        trusted.resolve(Secrets.NODE_KEY),
+                        StandardCopyOption.REPLACE_EXISTING);
+                Await.until(
+                        "clients are shown the new certificate",
+                        PATIENCE,
+                        () -> isAdmitted(Pem.trusting(foreignAuthority).getSocketFactory(), first.port(), GLANCE));
                 assertThat(cluster.logs()).doesNotContain("restarted", "Node 5 joined");
             } finally {
-                Stream.of(impostor, plain).forEach(process -> process.destroyForcibly().onExit().join());
+                Stream.of(impostor, plain)
+                        .forEach(process -> process.destroyForcibly().onExit().join());
             }
         }
     }
@@ -85,7 +112,7 @@ class NodeCertificatesTest {
             socket.startHandshake();
             socket.setSoTimeout((int) wait.toMillis());
             socket.getInputStream().read();
-return true;
+            return true;
         } catch (java.net.SocketTimeoutException _) {
             return true;
         } catch (SSLException | java.net.SocketException _) {
@@ -94,16 +121,24 @@ return true;
     }
 
     private static Process start(LocalLayout layout, int id) {
-        return Processes.start(new ProcessBuilder(Distribution.command(layout.arguments(id))).redirectErrorStream(true).redirectOutput(layout.log(id).toFile()));
+        return Processes.start(new ProcessBuilder(Distribution.command(layout.arguments(id)))
+                .redirectErrorStream(true)
+                .redirectOutput(layout.log(id).toFile()));
     }
 
     private static long refusals(SecureCluster cluster) {
-        return cluster.logs().lines().filter(line -> line.contains("a would-be node")).count();
+        return cluster.logs()
+                .lines()
+                .filter(line -> line.contains("a would-be node"))
+                .count();
     }
 
     private static List<Integer> nodes(SecureCluster cluster) throws Exception {
         try (Admin admin = Admin.create(cluster.settings(cluster.operator()))) {
-            return admin.describeCluster().nodes().get().stream().map(node -> node.id()).sorted().toList();
+            return admin.describeCluster().nodes().get().stream()
+                    .map(node -> node.id())
+                    .sorted()
+                    .toList();
         }
     }
 }

@@ -1,34 +1,34 @@
 package quire.system.security;
 
-import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import quire.system.Await;
-import quire.security.ClientLogin;
-import quire.system.Directories;
-import quire.system.Distribution;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.NewTopic;
-import java.nio.file.Path;
-import org.apache.kafka.common.errors.PolicyViolationException;
-import quire.system.Processes;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.stream.Stream;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import org.apache.kafka.common.serialization.StringSerializer;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import quire.security.ClientLogin;
+import quire.system.Await;
+import quire.system.Directories;
+import quire.system.Distribution;
+import quire.system.Processes;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SecureClusterTest {
@@ -48,15 +48,44 @@ class SecureClusterTest {
         ClientLogin acme = cluster.createTenant("acme");
         Map<String, Object> settings = cluster.settings(acme);
         try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-            producer.send(new ProducerRecord<>("acme.orders", "java".repeat(100_000))).get();
+            producer.send(new ProducerRecord<>("acme.orders", "java".repeat(100_000)))
+                    .get();
         }
-        Processes.run("kcat\n", kcat(acme, "SCRAM-SHA-512", "-P", "-t", "acme.orders")).checked();
-        String script = Distribution.checkout().resolve("quire-system-tests/src/test/resources/clients/secure.js").toString();
-        String readByKafkajs = Processes.run(acme.password(), List.of("env", "NODE_PATH=" + Distribution.checkout().resolve(".tools/node_modules"), "node", script, cluster.layout.bootstrap(), cluster.authorities().toString(), "acme", "acme.orders")).checked();
+        Processes.run("kcat\n", kcat(acme, "SCRAM-SHA-512", "-P", "-t", "acme.orders"))
+                .checked();
+        String script = Distribution.checkout()
+                .resolve("quire-system-tests/src/test/resources/clients/secure.js")
+                .toString();
+        String readByKafkajs = Processes.run(
+                        acme.password(),
+                        List.of(
+                                "env",
+                                "NODE_PATH=" + Distribution.checkout().resolve(".tools/node_modules"),
+                                "node",
+                                script,
+                                cluster.layout.bootstrap(),
+                                cluster.authorities().toString(),
+                                "acme",
+                                "acme.orders"))
+                .checked();
 
         List<String> all = List.of("java".repeat(100_000), "kcat", "kafkajs");
         assertThat(readByKafkajs.lines()).isEqualTo(all);
-        assertThat(Processes.run("", kcat(acme, "SCRAM-SHA-256", "-G", "acme.kcat", "-X", "auto.offset.reset=earliest", "-c", "3", "acme.orders")).checked().lines()).isEqualTo(all);
+        assertThat(Processes.run(
+                                "",
+                                kcat(
+                                        acme,
+                                        "SCRAM-SHA-256",
+                                        "-G",
+                                        "acme.kcat",
+                                        "-X",
+                                        "auto.offset.reset=earliest",
+                                        "-c",
+                                        "3",
+                                        "acme.orders"))
+                        .checked()
+                        .lines())
+                .isEqualTo(all);
         settings.putAll(Map.of("group.id", "acme.java", "auto.offset.reset", "earliest"));
         try (var consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
             consumer.subscribe(List.of("acme.orders"));
@@ -67,14 +96,20 @@ class SecureClusterTest {
             });
         }
         assertThat(cluster.quire("", "tenant", "usage", "acme").checked()).containsPattern("acme +400\\d{3} +1\\d{6} ");
-        assertThat(cluster.get(1, "api/search?q=acme", cluster.operator()).body()).contains("acme.orders", "acme.java");
+        assertThat(cluster.get(1, "api/search?q=acme", cluster.operator()).body())
+                .contains("acme.orders", "acme.java");
     }
 
     private List<String> kcat(ClientLogin login, String mechanism, String... arguments) throws IOException {
         Map<String, String> settings = login.forLibrdkafka();
         settings.put("sasl.mechanism", mechanism);
-        Path file = Files.write(dir.resolve("kcat.conf"), settings.entrySet().stream().map(Object::toString).toList());
-        return Stream.concat(Stream.of("kcat", "-F", file.toString(), "-b", cluster.layout.bootstrap()), Stream.of(arguments)).toList();
+        Path file = Files.write(
+                dir.resolve("kcat.conf"),
+                settings.entrySet().stream().map(Object::toString).toList());
+        return Stream.concat(
+                        Stream.of("kcat", "-F", file.toString(), "-b", cluster.layout.bootstrap()),
+                        Stream.of(arguments))
+                .toList();
     }
 
     @Test
@@ -83,9 +118,24 @@ class SecureClusterTest {
         cluster.quire("", "topic", "create", "ops.notes").checked();
         cluster.quire("hello\n", "produce", "ops.notes").checked();
 
-        assertThat(Processes.run("kcat", "-F", cluster.dir.resolve("kcat.conf").toString(), "-b", cluster.layout.bootstrap(), "-C", "-t", "ops.notes", "-e", "-q").checked()).isEqualTo("hello\n");
+        assertThat(Processes.run(
+                                "kcat",
+                                "-F",
+                                cluster.dir.resolve("kcat.conf").toString(),
+                                "-b",
+                                cluster.layout.bootstrap(),
+                                "-C",
+                                "-t",
+                                "ops.notes",
+                                "-e",
+                                "-q")
+                        .checked())
+                .isEqualTo("hello\n");
         // A node calls itself healthy only if the others answer it, on their own HTTP ports.
-        Await.until("the cluster is healthy", PATIENCE, () -> cluster.quire("", "health").exitCode() == 0);
+        Await.until(
+                "the cluster is healthy",
+                PATIENCE,
+                () -> cluster.quire("", "health").exitCode() == 0);
     }
 
     @Test
@@ -97,7 +147,9 @@ class SecureClusterTest {
             assertThat(cluster.get(1, path, null).statusCode()).isEqualTo(401);
             assertThat(cluster.get(1, path, tenant).statusCode()).isEqualTo(403);
         }
-        assertThat(cluster.get(1, "metrics", new ClientLogin("operator", tenant.password(), null)).statusCode()).isEqualTo(401);
+        assertThat(cluster.get(1, "metrics", new ClientLogin("operator", tenant.password(), null))
+                        .statusCode())
+                .isEqualTo(401);
         HttpResponse<String> metrics = cluster.get(1, "metrics", cluster.operator());
         assertThat(metrics.statusCode()).isEqualTo(200);
         assertThat(metrics.body()).doesNotContain("curious");
@@ -106,20 +158,38 @@ class SecureClusterTest {
     @Test
     void aTenantIsImportedLimitedRotatedAndDeletedAndTheLogsTellOfItButKeepNoSecret() throws Exception {
         Path names = Files.writeString(dir.resolve("names"), "shop\nbank,a password of its own\n");
-        String[] made = cluster.quire("", "tenant", "import", names.toString()).checked().strip().split(",");
+        String[] made = cluster.quire("", "tenant", "import", names.toString())
+                .checked()
+                .strip()
+                .split(",");
         cluster.quire("", "tenant", "quota", "shop", "partitions=2").checked();
         cluster.createTenant("last");
         assertThat(cluster.quire("", "tenant", "list").checked()).contains("shop", "bank");
 
         try (Admin shop = Admin.create(cluster.settings(new ClientLogin(made[0], made[1], cluster.authorities())))) {
-            shop.createTopics(List.of(new NewTopic("shop.small", 2, (short) 3))).all().get();
-            assertThatThrownBy(shop.createTopics(List.of(new NewTopic("shop.more", 1, (short) 3))).all()::get).hasCauseInstanceOf(PolicyViolationException.class);
+            shop.createTopics(List.of(new NewTopic("shop.small", 2, (short) 3)))
+                    .all()
+                    .get();
+            assertThatThrownBy(shop.createTopics(List.of(new NewTopic("shop.more", 1, (short) 3)))
+                            .all()::get)
+                    .hasCauseInstanceOf(PolicyViolationException.class);
 
-            cluster.quire("a second password\n", "tenant", "rotate", "shop.2", "--password-stdin").checked();
+            cluster.quire("a second password\n", "tenant", "rotate", "shop.2", "--password-stdin")
+                    .checked();
             cluster.quire("", "tenant", "revoke", "shop").checked();
-            Await.until("the old login is shut out", PATIENCE, () -> shop.listTopics().names().toCompletionStage().handle((_, failure) -> failure != null && failure.toString().contains("Wrong login")).toCompletableFuture().get());
+            Await.until(
+                    "the old login is shut out",
+                    PATIENCE,
+                    () -> shop.listTopics()
+                            .names()
+                            .toCompletionStage()
+                            .handle((_, failure) ->
+                                    failure != null && failure.toString().contains("Wrong login"))
+                            .toCompletableFuture()
+                            .get());
         }
-        try (Admin shop = Admin.create(cluster.settings(new ClientLogin("shop.2", "a second password", cluster.authorities())))) {
+        try (Admin shop =
+                Admin.create(cluster.settings(new ClientLogin("shop.2", "a second password", cluster.authorities())))) {
             assertThat(shop.listTopics().names().get()).containsExactly("shop.small");
         }
         assertThat(cluster.quire("", "tenant", "delete", "shop").err()).contains("still has 1 topics");
@@ -130,17 +200,51 @@ class SecureClusterTest {
                 .contains("who=\"shop\" from=\"127.0.0.1\" action=\"CreateTopics shop.small\" outcome=\"done\"")
                 .contains("action=\"CreateTopics shop.more\" outcome=\"{POLICY_VIOLATION=1}\"")
                 .contains("who=\"operator\" from=\"127.0.0.1\" action=\"Revoke[login=shop]\" outcome=\"done\"")
-                .doesNotContain(made[1], "a second password", "of its own", cluster.operator().password(), "AAAQA");
+                .doesNotContain(
+                        made[1],
+                        "a second password",
+                        "of its own",
+                        cluster.operator().password(),
+                        "AAAQA");
     }
 
     @Test
     void theBenchmarksTenantsLogInAsThemselves() throws IOException {
-        Path names = Files.write(dir.resolve("bench"), IntStream.range(0, 12).mapToObj(i -> (i < 1 ? "hot" : "quiet") + i).toList());
-        Path passwords = Files.writeString(dir.resolve("passwords"), cluster.quire("", "tenant", "import", names.toString()).checked());
+        Path names = Files.write(
+                dir.resolve("bench"),
+                IntStream.range(0, 12)
+                        .mapToObj(i -> (i < 1 ? "hot" : "quiet") + i)
+                        .toList());
+        Path passwords = Files.writeString(
+                dir.resolve("passwords"),
+                cluster.quire("", "tenant", "import", names.toString()).checked());
 
-        var run = cluster.quire("", "bench", "--tenant-passwords", passwords.toString(), "--partitions", "12", "--tenants", "12", "--hot-partitions", "1", "--hot-clients", "1", "--stock-tenants", "1", "--rate", "200", "--warmup", "0s", "--duration", "1s", "--threads", "1");
+        var run = cluster.quire(
+                "",
+                "bench",
+                "--tenant-passwords",
+                passwords.toString(),
+                "--partitions",
+                "12",
+                "--tenants",
+                "12",
+                "--hot-partitions",
+                "1",
+                "--hot-clients",
+                "1",
+                "--stock-tenants",
+                "1",
+                "--rate",
+                "200",
+                "--warmup",
+                "0s",
+                "--duration",
+                "1s",
+                "--threads",
+                "1");
 
         assertThat(run.err()).doesNotContain("could not");
-        assertThat(cluster.quire("", "tenant", "usage", "hot0").checked()).containsPattern("hot0 +[1-9]\\d+ +[1-9]\\d+ +[1-9]");
+        assertThat(cluster.quire("", "tenant", "usage", "hot0").checked())
+                .containsPattern("hot0 +[1-9]\\d+ +[1-9]\\d+ +[1-9]");
     }
 }
