@@ -178,6 +178,10 @@ public final class TestCluster
                 .toList();
     }
 
+    public boolean isListedInSync(NodeProcess node, String topic, int partition) {
+        return describe(topic, partition).isr().stream().anyMatch(member -> member.id() == node.id());
+    }
+
     /** Waits until a running node leads the controller quorum. */
     public NodeProcess controllerLeader() {
         return awaitRunning(

@@ -112,14 +112,14 @@ final class DiskFaults {
 
     /** Catches a node that flushes promptly but acknowledges first, by stretching the moment between the two. */
     static void powerCutAllMidFlush(Strike strike) throws IOException {
-        for (NodeProcess node : strike.cluster.nodes()) {
-            strike.testbed.flushHook().delay(node, Duration.ofMinutes(1));
-        }
-        strike.sleepBetween(300, 600);
-        cutPower(strike, strike.cluster.nodes());
-        for (NodeProcess node : strike.cluster.nodes()) {
-            strike.testbed.flushHook().restore(node);
-        }
+        cutPowerToAllWhileFlushesHang(strike, strike.cluster.nodes());
+        strike.cluster.startStopped();
+    }
+
+    /** Only the victim can flush, and then its disk is lost: whatever was acknowledged on one flushed copy is gone. */
+    static void powerCutAllOneDiskLost(Strike strike) throws IOException {
+        cutPowerToAllWhileFlushesHang(strike, strike.others());
+        Directories.delete(strike.victim.data());
         strike.cluster.startStopped();
     }
 
@@ -146,6 +146,17 @@ final class DiskFaults {
         others.subList(0, others.size() / 2).forEach(NodeProcess::start);
         strike.sleepBetween(5000, 7000);
         strike.cluster.startStopped();
+    }
+
+    private static void cutPowerToAllWhileFlushesHang(Strike strike, List<NodeProcess> hanging) throws IOException {
+        for (NodeProcess node : hanging) {
+            strike.testbed.flushHook().delay(node, Duration.ofMinutes(1));
+        }
+        strike.sleepBetween(300, 600);
+        cutPower(strike, strike.cluster.nodes());
+        for (NodeProcess node : hanging) {
+            strike.testbed.flushHook().restore(node);
+        }
     }
 
     private static void cutPower(Strike strike, List<NodeProcess> nodes) {

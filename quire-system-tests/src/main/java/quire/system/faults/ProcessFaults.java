@@ -13,6 +13,7 @@ final class ProcessFaults {
     static void kill(Strike strike) {
         strike.victim.kill();
         strike.outlast();
+        strike.checkThatVictimIsNotListedInSync();
         strike.victim.start();
     }
 

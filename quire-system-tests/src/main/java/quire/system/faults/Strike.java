@@ -83,6 +83,15 @@ final class Strike {
         }
     }
 
+    /** For a victim that is down, once the others have taken writes without it. Metadata may lag, but not for long. */
+    void checkThatVictimIsNotListedInSync() {
+        Await.until(
+                "Metadata stops listing " + victim + " as in sync",
+                BEYOND_THE_LIMIT,
+                () -> recorder.hotPartitions().stream()
+                        .noneMatch(hot -> cluster.isListedInSync(victim, hot.topic(), hot.partition())));
+    }
+
     void mishap(String what) {
         history.mishap(what);
     }

@@ -56,11 +56,17 @@ final class Probe {
     private final String source;
     private final Map<String, List<Integer>> lastLeaderAndEpoch = new HashMap<>();
     private long nextSequence;
+    private volatile boolean answered;
 
     Probe(Session session, RawConnection connection, String source) {
         this.session = session;
         this.connection = connection;
         this.source = source;
+    }
+
+    /** Whether the node has ever given an answer that was not a refusal. */
+    boolean wasAnswered() {
+        return answered;
     }
 
     void latestOffsets(List<TopicPartition> partitions) {
@@ -235,6 +241,7 @@ final class Probe {
         } else if (error != Errors.NONE && !(error.exception() instanceof RetriableException)) {
             session.history.mishap(source + " got " + error + " about " + topic);
         }
+        answered |= error == Errors.NONE;
         return error == Errors.NONE;
     }
 

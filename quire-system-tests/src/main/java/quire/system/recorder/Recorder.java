@@ -42,6 +42,7 @@ public final class Recorder implements AutoCloseable {
     private final Topics topics;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
     private final Map<String, List<GroupMember>> groups = new HashMap<>();
+    private final Map<String, List<Probe>> probesByQuestion = new HashMap<>();
 
     /** Returns once every steady partition has taken a write. All nodes must be up, so that each gets its probes. */
     public Recorder(String bootstrap, Workload workload, History history) {
@@ -78,6 +79,7 @@ public final class Recorder implements AutoCloseable {
     public void finish() throws InterruptedException {
         awaitProgress();
         session.stop(RECOVERY_LIMIT.multipliedBy(2));
+        checkThatProbesWereAnswered();
         chunks(topics.all()).parallelStream().forEach(this::readFinally);
         session.history.add(new Finished(session.now()));
     }
@@ -212,12 +214,23 @@ public final class Recorder implements AutoCloseable {
         groups.keySet().forEach(group -> questions.put(group, probe -> probe.groupOffsets(group, groupPartitions())));
         questions.forEach((topic, question) -> {
             String source = topic + "@node" + node.id();
+            var connection = new RawConnection(node.host(), node.port());
+            var probe = new Probe(session, connection, source);
+            probesByQuestion.computeIfAbsent(topic, _ -> new ArrayList<>()).add(probe);
             session.spawn(source, () -> {
-                try (var connection = new RawConnection(node.host(), node.port())) {
-                    var probe = new Probe(session, connection, source);
+                try (connection) {
                     session.every(PROBE_PERIOD, () -> question.accept(probe));
                 }
             });
+        });
+    }
+
+    /** A node may refuse or stay silent, so a question that no node understands would otherwise pass every check. */
+    private void checkThatProbesWereAnswered() {
+        probesByQuestion.forEach((question, probes) -> {
+            if (probes.stream().noneMatch(Probe::wasAnswered)) {
+                session.history.mishap("no node ever answered the probe '" + question + "'");
+            }
         });
     }
 
