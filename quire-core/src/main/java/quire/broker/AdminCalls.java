@@ -1,12 +1,10 @@
 package quire.broker;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +19,6 @@ import quire.model.Ticks;
 final class AdminCalls {
     private static final int REPEAT_TICKS = 2 * Ticks.PER_SECOND;
     private static final int SYNC_TIMEOUT_MILLIS = 2000;
-    private static final int PRODUCER_IDS_PER_BLOCK = 1000;
 
     private static final class Call {
         final AdminRequest request;
@@ -42,19 +39,17 @@ final class AdminCalls {
     private final NodeContext node;
     private final Map<Long, Call> calls = new LinkedHashMap<>();
     private final List<CompletableFuture<Boolean>> nextSync = new ArrayList<>();
-    private final ArrayDeque<CompletableFuture<OptionalLong>> wantingProducerIds = new ArrayDeque<>();
     private boolean syncing;
-    private boolean reserving;
-    private long nextProducerId;
-    private long producerIdLimit;
 
     AdminCalls(NodeContext node) {
         this.node = node;
     }
 
     void call(List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
+        long id = node.nextRequestId();
+        long floor = calls.isEmpty() ? id : calls.keySet().iterator().next();
         Call call = new Call(
-                new AdminRequest(node.nextRequestId(), commands),
+                new AdminRequest(id, floor, commands),
                 Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)),
                 done);
         calls.put(call.request.id(), call);
@@ -78,34 +73,6 @@ final class AdminCalls {
             syncing = false;
             served.forEach(result -> result.complete(results.getFirst().isOk()));
             startSync();
-        });
-    }
-
-    void newProducerId(CompletableFuture<OptionalLong> result) {
-        wantingProducerIds.add(result);
-        handOutProducerIds();
-    }
-
-    /** Keeps a block in hand, so that producers can start while there is no controller. */
-    void handOutProducerIds() {
-        while (nextProducerId < producerIdLimit && !wantingProducerIds.isEmpty()) {
-            wantingProducerIds.remove().complete(OptionalLong.of(nextProducerId++));
-        }
-        if (reserving || producerIdLimit - nextProducerId > PRODUCER_IDS_PER_BLOCK / 4) {
-            return;
-        }
-        reserving = true;
-        int count = PRODUCER_IDS_PER_BLOCK + wantingProducerIds.size();
-        call(List.of(new AdminCommand.ReserveProducerIds(count)), SYNC_TIMEOUT_MILLIS, results -> {
-            reserving = false;
-            if (results.getFirst().isOk()) {
-                nextProducerId = results.getFirst().value();
-                producerIdLimit = nextProducerId + count;
-                handOutProducerIds();
-            } else {
-                wantingProducerIds.forEach(result -> result.complete(OptionalLong.empty()));
-                wantingProducerIds.clear();
-            }
         });
     }
 

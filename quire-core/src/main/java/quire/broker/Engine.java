@@ -30,6 +30,7 @@ public final class Engine implements Broker {
     private final Journals journals;
     private final MetadataFeed feed;
     private final AdminCalls admin;
+    private final ProducerIds producerIds;
     private Topology topology = Topology.EMPTY;
     private volatile Standing standing = Standing.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
@@ -40,6 +41,7 @@ public final class Engine implements Broker {
         this.host = host;
         this.journals = new Journals(node);
         this.admin = new AdminCalls(node);
+        this.producerIds = new ProducerIds(node, admin);
         this.feed = new MetadataFeed(node, journals, this::onMetadata);
         store.listen(journals);
     }
@@ -101,7 +103,7 @@ public final class Engine implements Broker {
                 loads.add(new ControlMessage.Load(journal.id(), leadership.costPerSecond()));
             }
         }
-        node.send(controller, new ControlMessage.Pong(stopping, loads));
+        node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), loads));
     }
 
     private void onMetadata() {
@@ -129,6 +131,7 @@ public final class Engine implements Broker {
         node.contact().tick();
         feed.tick();
         admin.tick();
+        producerIds.tick();
         node.catchUpBudget().tick();
         journals.all().forEach(HostedJournal::tick);
         node.store().tick(host.elapsedNanos() / 1_000_000);
@@ -153,7 +156,7 @@ public final class Engine implements Broker {
                 });
         node.listeners().standingChanged(now);
         if (now == Standing.SERVING) {
-            admin.handOutProducerIds();
+            producerIds.restock();
         }
     }
 
@@ -257,7 +260,7 @@ public final class Engine implements Broker {
 
     @Override
     public CompletableFuture<OptionalLong> newProducerId() {
-        return onEngine(admin::newProducerId);
+        return onEngine(producerIds::take);
     }
 
     private <T> CompletableFuture<T> onEngine(Consumer<CompletableFuture<T>> start) {

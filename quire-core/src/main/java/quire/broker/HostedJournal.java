@@ -16,7 +16,7 @@ import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.OffsetRange;
 import quire.partition.JournalState;
-import quire.partition.Sequencer;
+import quire.partition.TurnedAway;
 import quire.replication.JournalClock;
 import quire.replication.ReplicationMessage;
 import quire.storage.Replica;
@@ -29,7 +29,7 @@ final class HostedJournal {
     private final NodeContext node;
     private final Replica replica;
     private final JournalClock clock;
-    private final Sequencer.TurnedAway turnedAway = new Sequencer.TurnedAway();
+    private final TurnedAway turnedAway;
     private final RangePuller repairs;
     private JournalRow row;
     private Retention retention;
@@ -46,6 +46,7 @@ final class HostedJournal {
         this.replica = node.store().replica(row.id());
         this.clock = new JournalClock(() -> node.host().elapsedNanos() / 1_000_000, lastStampMillis());
         this.retention = new Retention(replica, clock, node);
+        this.turnedAway = new TurnedAway(node.host()::elapsedNanos);
         this.repairs = new RangePuller(this, node);
     }
 
@@ -71,7 +72,7 @@ final class HostedJournal {
         return retention;
     }
 
-    Sequencer.TurnedAway turnedAway() {
+    TurnedAway turnedAway() {
         return turnedAway;
     }
 
@@ -131,9 +132,7 @@ final class HostedJournal {
     }
 
     void refuse(Write write, Outcome outcome) {
-        if (outcome != Outcome.OUT_OF_ORDER_SEQUENCE) {
-            turnedAway.note(write.partitionId(), write.batch());
-        }
+        turnedAway.note(write.partitionId(), write.batch());
         node.refuse(write, outcome);
     }
 

@@ -68,33 +68,43 @@ final class WritePath {
         }
         // Repeats are answered even on a full disk: they must not be told that they were never appended.
         switch (sequencer.judge(
-                write.partitionId(), write.batch(), write.topic().isReborn())) {
+                write.partitionId(), write.batch(), write.topic().firstNewProducerId())) {
             case Sequencer.Repeat(long baseOffset) -> await(write, baseOffset);
             case Sequencer.OldRepeat(long latestOffset) -> answerFromLog(write, latestOffset);
             case Sequencer.Verdict _ when leader.awaitsFullDisk() -> journal.refuse(write, Outcome.DISK_FULL);
             case Sequencer.Fresh(long baseOffset) -> append(write, baseOffset);
-            case Sequencer.Refusal refusal ->
-                journal.refuse(
-                        write,
-                        refusal == Sequencer.Refusal.STALE_EPOCH
-                                ? Outcome.STALE_PRODUCER_EPOCH
-                                : Outcome.OUT_OF_ORDER_SEQUENCE);
+            case Sequencer.Refusal.OVERTAKING -> journal.refuse(write, Outcome.UNAVAILABLE);
+            case Sequencer.Refusal.STALE_EPOCH -> journal.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
+            case Sequencer.Refusal.OUT_OF_ORDER -> refuseAsOutOfOrder(write, led());
         }
+    }
+
+    /** Some clients can't survive this answer, and the batches in the gap may have gone to a newer leader. */
+    private void refuseAsOutOfOrder(Write write, LedJournal led) {
+        led.confirm()
+                .thenAccept(
+                        leading -> node.refuse(write, leading ? Outcome.OUT_OF_ORDER_SEQUENCE : Outcome.NOT_LEADER));
+    }
+
+    private LedJournal led() {
+        return Objects.requireNonNull(journal.leadership());
     }
 
     /** What it finds is committed, so the answer holds even if this node has stopped leading by then. */
     private void answerFromLog(Write write, long latestOffset) {
-        LedJournal led = Objects.requireNonNull(journal.leadership());
+        LedJournal led = led();
         long startOffset = led.startOffset(write.partitionId());
         OriginalSearch.Reader reader = (offset, bytes) -> led.read(write.topic(), write.partition(), offset, bytes);
         new OriginalSearch(write.batch(), startOffset, reader)
                 .backFrom(latestOffset)
                 .whenCompleteAsync(
                         (original, failure) -> {
-                            if (failure == null && original.isPresent()) {
+                            if (failure != null) {
+                                node.refuse(write, Outcome.TIMED_OUT);
+                            } else if (original.isPresent()) {
                                 write.done().accept(new AppendResult(Outcome.OK, original.getAsLong(), startOffset));
                             } else {
-                                node.refuse(write, failure == null ? Outcome.OUT_OF_ORDER_SEQUENCE : Outcome.TIMED_OUT);
+                                refuseAsOutOfOrder(write, led);
                             }
                         },
                         node.host().engine());

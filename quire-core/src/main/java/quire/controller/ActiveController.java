@@ -1,6 +1,5 @@
 package quire.controller;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -19,7 +18,6 @@ import quire.controller.ControlMessage.Hello;
 import quire.controller.ControlMessage.Ping;
 import quire.controller.ControlMessage.Pong;
 import quire.controller.ControlMessage.Yield;
-import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -37,7 +35,6 @@ final class ActiveController {
     private static final Logger LOG = LoggerFactory.getLogger(ActiveController.class);
     private static final int PING_TICKS = 2;
     private static final int BALANCE_TICKS = Ticks.PER_SECOND;
-    private static final int COMMANDS_PER_COMMIT = 5_000;
 
     private record From<T>(Member member, T message) {}
 
@@ -54,7 +51,8 @@ final class ActiveController {
     private final ReplicaMover mover;
     private final Map<Integer, From<Hello>> hellos = new TreeMap<>();
     private final Set<From<JournalRequest>> journalRequests = new LinkedHashSet<>();
-    private final ArrayDeque<From<AdminRequest>> adminRequests = new ArrayDeque<>();
+    private final AdminQueue adminRequests = new AdminQueue();
+    private final NameReuse nameReuse;
     private long tick;
     private boolean balanceDue;
     private boolean decisionDue = true;
@@ -81,6 +79,7 @@ final class ActiveController {
         this.elections = new Elections(detector);
         this.balancer = new LeaderBalancer(detector);
         this.mover = new ReplicaMover(detector);
+        this.nameReuse = new NameReuse(state);
     }
 
     void retire() {
@@ -97,9 +96,14 @@ final class ActiveController {
             return;
         }
         switch (message) {
-            case Pong(boolean stopping, var loads) -> {
+            case Pong(boolean stopping, long version, var loads) -> {
                 detector.answered(node, stopping);
                 balancer.report(node.id(), loads);
+                nameReuse.nodeHas(node.id(), version);
+                if (adminRequests.holdsAny() && nameReuse.isSafe()) {
+                    adminRequests.releaseHeld();
+                    decideSoon();
+                }
                 if (stopping && node.liveness() == NodeInfo.Liveness.LIVE) {
                     decideSoon();
                 }
@@ -109,7 +113,7 @@ final class ActiveController {
                 decideSoon();
             }
             case AdminRequest request -> {
-                adminRequests.add(new From<>(from, request));
+                adminRequests.add(from, request);
                 decideSoon();
             }
             default -> {}
@@ -126,6 +130,7 @@ final class ActiveController {
 
     void tick() {
         detector.tick();
+        adminRequests.tick();
         if (tick % PING_TICKS == 0) {
             Ping ping = new Ping(clusterId, term, state.version());
             state.topology().nodes().keySet().forEach(node -> network.send(node, ping));
@@ -140,7 +145,8 @@ final class ActiveController {
         }
     }
 
-    void committed(byte[] changeSet) {
+    void committed(byte[] changeSet, List<Change> changes) {
+        nameReuse.committed(changes);
         lastCommitted = changeSet;
         Commit commit = new Commit(changeSet);
         state.topology().nodes().values().stream()
@@ -173,7 +179,7 @@ final class ActiveController {
             balanceDue = false;
             balance(draft);
         }
-        List<From<AdminReply>> replies = administer(draft);
+        List<AdminQueue.Answer> replies = administer(draft);
         commit(draft.changes(), replies);
     }
 
@@ -214,26 +220,17 @@ final class ActiveController {
                 network.send(draft.topology().journal(request.journal()).leader(), request));
     }
 
-    private List<From<AdminReply>> administer(Draft draft) {
+    private List<AdminQueue.Answer> administer(Draft draft) {
         if (adminRequests.isEmpty()) {
             return List.of();
         }
-        Administration administration = new Administration(state, draft, elections, config);
-        List<From<AdminReply>> replies = new ArrayList<>();
-        for (int commands = 0; commands < COMMANDS_PER_COMMIT && !adminRequests.isEmpty(); ) {
-            From<AdminRequest> request = adminRequests.remove();
-            List<AdminResult> results = request.message().commands().stream()
-                    .map(administration::execute)
-                    .toList();
-            replies.add(new From<>(
-                    request.member(), new AdminReply(request.message().id(), 0, results)));
-            commands += results.size();
-        }
+        Administration administration = new Administration(state, draft, elections, config, nameReuse.isSafe());
+        List<AdminQueue.Answer> answers = adminRequests.serve(administration, state.receipts(), draft);
         decisionDue = !adminRequests.isEmpty();
-        return replies;
+        return answers;
     }
 
-    private void commit(List<Change> changes, List<From<AdminReply>> replies) {
+    private void commit(List<Change> changes, List<AdminQueue.Answer> replies) {
         if (changes.isEmpty() && replies.isEmpty()) {
             return;
         }
@@ -250,11 +247,7 @@ final class ActiveController {
                             failure == null && state.version() == version && Arrays.equals(lastCommitted, changeSet);
                     if (tookEffect) {
                         replies.forEach(reply -> network.send(
-                                reply.member().node(),
-                                new AdminReply(
-                                        reply.message().id(),
-                                        version,
-                                        reply.message().results())));
+                                reply.node(), new AdminReply(reply.requestId(), version, reply.results())));
                         decide();
                     } else {
                         decisionDue = true;

@@ -16,9 +16,13 @@ final class Administration {
     private final Elections elections;
     private final CatalogEditor catalog;
     private final TenantEditor tenants;
+    private final boolean mayReuseNames;
     private long nextProducerId;
 
-    Administration(ClusterState state, Draft draft, Elections elections, ControllerConfig config) {
+    /** @param mayReuseNames of topics deleted by earlier commits; see {@link NameReuse} */
+    Administration(
+            ClusterState state, Draft draft, Elections elections, ControllerConfig config, boolean mayReuseNames) {
+        this.mayReuseNames = mayReuseNames;
         this.draft = draft;
         this.elections = elections;
         this.catalog = new CatalogEditor(state.catalog(), draft, config);
@@ -26,10 +30,15 @@ final class Administration {
         this.nextProducerId = state.nextProducerId();
     }
 
+    boolean mustWait(AdminCommand command) {
+        return command instanceof AdminCommand.CreateTopic create
+                && (catalog.isBeingDeleted(create.name()) || (!mayReuseNames && catalog.wasDeleted(create.name())));
+    }
+
     AdminResult execute(AdminCommand command) {
         try {
             return switch (command) {
-                case AdminCommand.CreateTopic create -> catalog.create(create);
+                case AdminCommand.CreateTopic create -> catalog.create(create, nextProducerId);
                 case AdminCommand.DeleteTopic(long number) -> catalog.delete(number);
                 case AdminCommand.GrowTopic grow -> catalog.grow(grow);
                 case AdminCommand.ConfigureTopic configure -> catalog.configure(configure);

@@ -50,8 +50,23 @@ final class CatalogEditor {
         draft.journals().forEach(row -> homes.add(new Home(row.id(), catalog.partitionsIn(row.id()))));
     }
 
-    AdminResult create(CreateTopic command) {
-        Topic named = created.getOrDefault(command.name(), catalog.topic(command.name()));
+    /** Whether this very commit deletes the topic of this name. */
+    boolean isBeingDeleted(String name) {
+        Topic named = named(name);
+        return named != null && current(named.number()) == null;
+    }
+
+    /** Whether an earlier commit, not long ago, left this name free. */
+    boolean wasDeleted(String name) {
+        return named(name) == null && catalog.wasRecentlyDeleted(name);
+    }
+
+    private @Nullable Topic named(String name) {
+        return created.getOrDefault(name, catalog.topic(name));
+    }
+
+    AdminResult create(CreateTopic command, long nextProducerId) {
+        Topic named = named(command.name());
         if (named != null && current(named.number()) != null) {
             boolean isRetry = named.id().getMostSignificantBits() == command.salt();
             return isRetry
@@ -63,8 +78,13 @@ final class CatalogEditor {
             return room;
         }
         boolean reborn = named != null || catalog.wasRecentlyDeleted(command.name());
-        Topic topic =
-                new Topic(command.name(), nextTopicNumber, command.salt(), reborn, new int[0], command.settings());
+        Topic topic = new Topic(
+                command.name(),
+                nextTopicNumber,
+                command.salt(),
+                reborn ? nextProducerId : 0,
+                new int[0],
+                command.settings());
         nextTopicNumber++;
         created.put(topic.name(), topic);
         createdByTenant.computeIfAbsent(topic.tenant(), _ -> new ArrayList<>()).add(topic);

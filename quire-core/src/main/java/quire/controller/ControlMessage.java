@@ -28,9 +28,10 @@ public sealed interface ControlMessage extends Message {
     /**
      * The answer to a {@link Ping}.
      *
+     * @param version of the node's metadata
      * @param loads only of the journals that the node leads and that are busy
      */
-    record Pong(boolean stopping, List<Load> loads) implements ToController {}
+    record Pong(boolean stopping, long version, List<Load> loads) implements ToController {}
 
     record Load(int journal, long costPerSecond) {}
 
@@ -39,7 +40,12 @@ public sealed interface ControlMessage extends Message {
 
     record AboutJournal(JournalRequest request) implements ToController {}
 
-    record AdminRequest(long id, List<AdminCommand> commands) implements ToController {}
+    /** @param floor the oldest request that the node is still waiting for */
+    record AdminRequest(long id, long floor, List<AdminCommand> commands) implements ToController {
+        boolean isOnlySync() {
+            return commands.stream().allMatch(AdminCommand.Sync.class::isInstance);
+        }
+    }
 
     /** A voter's answer to a {@link Hello}: how much metadata it has to give. */
     record Offer(long clusterId, long version) implements ControlMessage {}
@@ -75,10 +81,12 @@ public sealed interface ControlMessage extends Message {
             case Pong m ->
                 out.int8(FIRST_TAG + 1)
                         .bool(m.stopping())
+                        .int64(m.version())
                         .list(m.loads(), (load, o) -> o.int32(load.journal()).int64(load.costPerSecond()));
             case Pull m -> out.int8(FIRST_TAG + 2).int64(m.version());
             case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
-            case AdminRequest m -> out.int8(FIRST_TAG + 4).int64(m.id()).list(m.commands(), AdminCommand::write);
+            case AdminRequest m ->
+                out.int8(FIRST_TAG + 4).int64(m.id()).int64(m.floor()).list(m.commands(), AdminCommand::write);
             case Offer m -> out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version());
             case Ping m ->
                 out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()).int64(m.version());
@@ -96,10 +104,10 @@ public sealed interface ControlMessage extends Message {
     static ControlMessage read(int tag, ByteReader in) {
         return switch (tag - FIRST_TAG) {
             case 0 -> readHello(in);
-            case 1 -> new Pong(in.bool(), in.list(i -> new Load(i.int32(), i.int64())));
+            case 1 -> new Pong(in.bool(), in.int64(), in.list(i -> new Load(i.int32(), i.int64())));
             case 2 -> new Pull(in.int64());
             case 3 -> new AboutJournal(JournalRequest.read(in));
-            case 4 -> new AdminRequest(in.int64(), in.list(AdminCommand::read));
+            case 4 -> new AdminRequest(in.int64(), in.int64(), in.list(AdminCommand::read));
             case 5 -> new Offer(in.int64(), in.int64());
             case 6 -> new Ping(in.int64(), in.int64(), in.int64());
             case 7 -> new Commit(in.bytes());

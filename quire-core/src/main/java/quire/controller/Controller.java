@@ -84,7 +84,8 @@ public final class Controller implements Quorum.Listener {
 
     @Override
     public void apply(byte[] command) {
-        if (!state.apply(ChangeSet.decode(command), ClusterState.Observer.NONE)) {
+        ChangeSet set = ChangeSet.decode(command);
+        if (!state.apply(set, ClusterState.Observer.NONE)) {
             return;
         }
         history.add(command);
@@ -93,7 +94,7 @@ public final class Controller implements Quorum.Listener {
             historyBytes -= history.removeFirst().length;
         }
         if (active != null) {
-            active.committed(command);
+            active.committed(command, set.changes());
         }
     }
 

@@ -3,7 +3,7 @@ package quire.model;
 import java.util.List;
 import java.util.Map;
 
-/** Something asked of the controller. Each is safe to repeat, because a request may be retried after a failover. */
+/** Something asked of the controller. A {@link Receipt} keeps it from being carried out twice. */
 public sealed interface AdminCommand
         permits AdminCommand.CreateTopic,
                 AdminCommand.DeleteTopic,

@@ -30,6 +30,7 @@ public final class Catalog {
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
     private volatile long nextTopicNumber = 1;
     private volatile int partitionCount;
+    private volatile long firstProducerIdAfterRebirths;
 
     public Tenants tenants() {
         return tenants;
@@ -74,6 +75,11 @@ public final class Catalog {
         return partitionCount;
     }
 
+    /** No topic here has a higher {@link Topic#firstNewProducerId}. */
+    public long firstProducerIdAfterRebirths() {
+        return firstProducerIdAfterRebirths;
+    }
+
     public int partitionsIn(int journal) {
         return partitionsByJournal.getOrDefault(journal, 0);
     }
@@ -90,6 +96,7 @@ public final class Catalog {
         byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
         nextTopicNumber = Math.max(nextTopicNumber, topic.number() + 1);
+        firstProducerIdAfterRebirths = Math.max(firstProducerIdAfterRebirths, topic.firstNewProducerId());
         countPartitions(topic, before == null ? 0 : before.partitionCount(), 1);
         return before;
     }

@@ -20,6 +20,8 @@ public sealed interface Change {
 
     record RemoveTenant(String name) implements Change {}
 
+    record PutReceipt(Receipt receipt) implements Change {}
+
     static void write(Change change, ByteWriter out) {
         switch (change) {
             case Founded(long clusterId) -> out.int8(0).int64(clusterId);
@@ -31,6 +33,7 @@ public sealed interface Change {
             case ReserveProducerIds(long next) -> out.int8(6).int64(next);
             case PutTenant(Tenant tenant) -> tenant.write(out.int8(7));
             case RemoveTenant(String name) -> out.int8(8).string(name);
+            case PutReceipt(Receipt receipt) -> receipt.write(out.int8(9));
         }
     }
 
@@ -46,6 +49,7 @@ public sealed interface Change {
             case 6 -> new ReserveProducerIds(in.int64());
             case 7 -> new PutTenant(Tenant.read(in));
             case 8 -> new RemoveTenant(in.string());
+            case 9 -> new PutReceipt(Receipt.read(in));
             default -> throw new MalformedException("unknown kind of metadata change " + tag);
         };
     }

@@ -15,6 +15,7 @@ public final class ClusterState {
     private volatile long clusterId;
     private volatile long version;
     private long nextProducerId;
+    private Receipts receipts = new Receipts();
 
     /** Hears of each topic as it changes. */
     public interface Observer {
@@ -46,6 +47,11 @@ public final class ClusterState {
         return nextProducerId;
     }
 
+    /** For the advancing thread only. */
+    public Receipts receipts() {
+        return receipts;
+    }
+
     /** Returns false, and does nothing, unless the changes were decided on exactly this version. */
     public boolean apply(ChangeSet set, Observer observer) {
         if (set.version() != version + 1) {
@@ -60,6 +66,7 @@ public final class ClusterState {
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant);
                 case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
+                case Change.PutReceipt(Receipt receipt) -> receipts.add(receipt);
                 default -> {}
             }
         }
@@ -87,6 +94,7 @@ public final class ClusterState {
                 new ByteWriter().int8(FORMAT).int64(version).int64(clusterId).int64(nextProducerId);
         out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
         catalog.write(out);
+        receipts.write(out);
         return out.toArray();
     }
 
@@ -106,6 +114,7 @@ public final class ClusterState {
         in.list(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
         topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.list(JournalRow::read));
         catalog.advanceTo(in, observer);
+        receipts = Receipts.read(in);
         version = newVersion;
         return true;
     }

@@ -22,7 +22,7 @@ public final class Topic {
     private final String tenant;
     private final long number;
     private final long salt;
-    private final boolean reborn;
+    private final long firstNewProducerId;
     private final int[] journals;
     private final Map<String, String> settings;
     private final long retentionMillis;
@@ -31,16 +31,22 @@ public final class Topic {
     /**
      * @param number counts topics from 1 and is never reused, so neither are partition ids
      * @param salt the random half of the topic's Kafka id
-     * @param reborn whether a topic of this name was deleted not long before
+     * @param firstNewProducerId see {@link #firstNewProducerId()}
      * @param journals each partition's journal
      * @param settings only those that were set explicitly
      */
-    public Topic(String name, long number, long salt, boolean reborn, int[] journals, Map<String, String> settings) {
+    public Topic(
+            String name,
+            long number,
+            long salt,
+            long firstNewProducerId,
+            int[] journals,
+            Map<String, String> settings) {
         this.name = name;
         this.tenant = name.equals(GROUPS) ? GROUPS : tenantOf(name);
         this.number = number;
         this.salt = salt;
-        this.reborn = reborn;
+        this.firstNewProducerId = firstNewProducerId;
         this.journals = journals;
         this.settings = Map.copyOf(settings);
         this.retentionMillis = numericSetting(RETENTION_MS, DEFAULT_RETENTION_MILLIS);
@@ -77,9 +83,12 @@ public final class Topic {
         return new UUID(salt, number);
     }
 
-    /** If so, producers may come with sequence numbers that they reached on its predecessor. */
-    public boolean isReborn() {
-        return reborn;
+    /**
+     * Producers with lower ids may come with sequence numbers that they reached on an earlier topic of this name. It is
+     * 0 unless one was deleted not long before.
+     */
+    public long firstNewProducerId() {
+        return firstNewProducerId;
     }
 
     public int partitionCount() {
@@ -109,15 +118,15 @@ public final class Topic {
     }
 
     public Topic withJournals(int[] newJournals) {
-        return new Topic(name, number, salt, reborn, newJournals, settings);
+        return new Topic(name, number, salt, firstNewProducerId, newJournals, settings);
     }
 
     public Topic withSettings(Map<String, String> newSettings) {
-        return new Topic(name, number, salt, reborn, journals, newSettings);
+        return new Topic(name, number, salt, firstNewProducerId, journals, newSettings);
     }
 
     public void write(ByteWriter out) {
-        out.string(name).int64(number).int64(salt).bool(reborn).int32(journals.length);
+        out.string(name).int64(number).int64(salt).int64(firstNewProducerId).int32(journals.length);
         for (int journal : journals) {
             out.int32(journal);
         }
@@ -128,10 +137,10 @@ public final class Topic {
         String name = in.string();
         long number = in.int64();
         long salt = in.int64();
-        boolean reborn = in.bool();
+        long firstNewProducerId = in.int64();
         int[] journals = new int[in.count()];
         Arrays.setAll(journals, _ -> in.int32());
-        return new Topic(name, number, salt, reborn, journals, in.strings());
+        return new Topic(name, number, salt, firstNewProducerId, journals, in.strings());
     }
 
     private long numericSetting(String key, long fallback) {

@@ -2,7 +2,6 @@ package quire.partition;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
@@ -14,8 +13,6 @@ import quire.model.Payload;
  * the committed state, and is thrown away when the leader steps down.
  */
 public final class Sequencer {
-    private static final int REFUSALS_KEPT = 256;
-
     public sealed interface Verdict {}
 
     public record Fresh(long baseOffset) implements Verdict {}
@@ -27,36 +24,9 @@ public final class Sequencer {
 
     public enum Refusal implements Verdict {
         OUT_OF_ORDER,
+        /** It may be next, but an earlier batch was turned away just now. Worth retrying. */
+        OVERTAKING,
         STALE_EPOCH
-    }
-
-    /**
-     * Producers whose batch this replica turned away lately. If such a producer is unknown and could start anywhere,
-     * accepting its next, pipelined batch would put the two in the wrong order. It outlives any one leadership.
-     */
-    public static final class TurnedAway {
-        private final LinkedHashMap<ProducerKey, Integer> lowestSequence = new LinkedHashMap<>();
-
-        public void note(long partitionId, byte[] batch) {
-            if (Batches.producerId(batch) >= 0) {
-                lowestSequence.merge(
-                        new ProducerKey(partitionId, Batches.producerId(batch)),
-                        Batches.baseSequence(batch),
-                        Math::min);
-                if (lowestSequence.size() > REFUSALS_KEPT) {
-                    lowestSequence.pollFirstEntry();
-                }
-            }
-        }
-
-        private boolean wouldOvertake(ProducerKey key, int sequence) {
-            Integer lowest = lowestSequence.get(key);
-            if (lowest == null || sequence <= lowest) {
-                lowestSequence.remove(key);
-                return false;
-            }
-            return true;
-        }
     }
 
     private final JournalState committed;
@@ -70,8 +40,8 @@ public final class Sequencer {
         this.turnedAway = turnedAway;
     }
 
-    /** @param reborn see {@link Topic#isReborn} */
-    public Verdict judge(long partitionId, byte[] batch, boolean reborn) {
+    /** @param firstNewProducerId see {@link Topic#firstNewProducerId} */
+    public Verdict judge(long partitionId, byte[] batch, long firstNewProducerId) {
         Fresh fresh = new Fresh(Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId)));
         long producerId = Batches.producerId(batch);
         if (producerId < 0) {
@@ -81,10 +51,12 @@ public final class Sequencer {
         ProducerHistory history = historyOf(key);
         int sequence = Batches.baseSequence(batch);
         if (history == null) {
-            boolean mayStartAnywhere = reborn || committed.producers().mayHaveForgotten(producerId);
-            return sequence == 0 || (mayStartAnywhere && !turnedAway.wouldOvertake(key, sequence))
-                    ? fresh
-                    : Refusal.OUT_OF_ORDER;
+            boolean mayBeForgotten = committed.nextOffset(partitionId) > 0
+                    && committed.producers().mayHaveForgotten(producerId);
+            if (sequence != 0 && producerId >= firstNewProducerId && !mayBeForgotten) {
+                return Refusal.OUT_OF_ORDER;
+            }
+            return turnedAway.wouldOvertake(key, sequence) ? Refusal.OVERTAKING : fresh;
         }
         if (Batches.producerEpoch(batch) != history.epoch()) {
             return Batches.producerEpoch(batch) < history.epoch()

@@ -54,7 +54,7 @@ class TenantEditorTest {
             AdminCommand sent = AdminCommand.read(new ByteReader(bytes.toArray()));
             codes.add((sent instanceof TenantCommand about
                             ? tenants.execute(about)
-                            : topics.create((AdminCommand.CreateTopic) sent))
+                            : topics.create((AdminCommand.CreateTopic) sent, 0))
                     .code());
         }
         apply(draft.changes());

@@ -3,6 +3,7 @@ package quire.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import quire.model.Batches;
@@ -16,7 +17,9 @@ class SequencerTest {
     private static final long ORDERS = 7;
 
     private JournalState state = new JournalState();
-    private final Sequencer.TurnedAway turnedAway = new Sequencer.TurnedAway();
+    private long nowNanos;
+    private long firstNewProducerId;
+    private final TurnedAway turnedAway = new TurnedAway(() -> nowNanos);
     private Sequencer leader = new Sequencer(state, turnedAway);
     private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
 
@@ -72,8 +75,36 @@ class SequencerTest {
 
         turnedAway.note(ORDERS, batch(1, 0, 3, 2));
 
-        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OVERTAKING);
         assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
+    }
+
+    @Test
+    void aRefusalThatWasMadeGoodLongAgoIsNotHeldAgainstAForgottenProducer() {
+        send(1, 0, 0, 3);
+        turnedAway.note(ORDERS, batch(1, 0, 3, 2));
+        send(1, 0, 3, 2);
+
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        expireAllProducers();
+
+        assertThat(send(1, 0, 5, 1)).isEqualTo(new Fresh(5));
+    }
+
+    @Test
+    void nobodyCanHaveBeenForgottenByAPartitionThatWasNeverWrittenTo() {
+        send(2, 0, 0, 3);
+        expireAllProducers();
+
+        assertThat(leader.judge(ORDERS + 1, batch(1, 0, 3, 2), 0)).isEqualTo(Refusal.OUT_OF_ORDER);
+    }
+
+    @Test
+    void onlyProducersOlderThanARebornTopicMayStartAnywhere() {
+        firstNewProducerId = 2;
+
+        assertThat(send(2, 0, 40, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 40, 1)).isEqualTo(new Fresh(0));
     }
 
     @Test
@@ -93,7 +124,7 @@ class SequencerTest {
 
     private Sequencer.Verdict send(long producer, int epoch, int sequence, int count) {
         byte[] bytes = batch(producer, epoch, sequence, count);
-        Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, false);
+        Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, firstNewProducerId);
         if (verdict instanceof Fresh(long offset)) {
             Batches.stamp(bytes, offset, 1);
             var batch = new Payload.Batch(ORDERS, bytes);
@@ -123,7 +154,7 @@ class SequencerTest {
     private void failOver() {
         uncommitted.clear();
         state = JournalState.decode(state.encode());
-        leader = new Sequencer(state, new Sequencer.TurnedAway());
+        leader = new Sequencer(state, new TurnedAway(() -> nowNanos));
     }
 
     private static byte[] batch(long producer, int epoch, int sequence, int count) {

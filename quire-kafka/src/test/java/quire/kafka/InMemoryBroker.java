@@ -210,7 +210,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
                     yield AdminResult.refused(AdminResult.Code.ALREADY_EXISTS, "it exists already");
                 }
                 long number = cluster.catalog().nextTopicNumber();
-                apply(new Change.PutTopic(new Topic(name, number, salt, false, spread(partitions), settings)));
+                apply(new Change.PutTopic(new Topic(name, number, salt, 0, spread(partitions), settings)));
                 yield AdminResult.ok(number);
             }
             case AdminCommand.DeleteTopic(long number) -> alter(number, _ -> apply(new Change.RemoveTopic(number)));

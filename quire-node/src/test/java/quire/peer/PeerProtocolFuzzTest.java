@@ -57,8 +57,7 @@ public class PeerProtocolFuzzTest {
                                 new NodeInfo(member, address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)),
                         new Change.PutJournal(
                                 new JournalRow(0, 0, 0, 1, List.of(1), List.of(member), JournalRow.NOBODY, 0)),
-                        new Change.PutTopic(
-                                new Topic("acme.orders", 1, 7, false, new int[2], Map.of("retention.ms", "5"))),
+                        new Change.PutTopic(new Topic("acme.orders", 1, 7, 0, new int[2], Map.of("retention.ms", "5"))),
                         new Change.PutTenant(
                                 new Tenant("acme", List.of(new Login("acme", "v")), Map.of(Quota.GROUPS, 1L)))));
         var state = new ClusterState();

@@ -132,7 +132,11 @@ public final class SimulatedPartition {
     }
 
     public Attempt produceVia(SimulatedNode node, String text) {
-        return send(node, Attempt.Content.plain(text), _ -> {});
+        return produceVia(node, Attempt.Content.plain(text));
+    }
+
+    public Attempt produceVia(SimulatedNode node, Attempt.Content content) {
+        return send(node, content, _ -> {});
     }
 
     Attempt send(SimulatedNode node, Attempt.Content content, Consumer<Attempt> onAnswer) {

@@ -102,6 +102,18 @@ class CommitTest extends OneJournalStory {
     }
 
     @Test
+    void aDeposedLeaderDoesNotCallABatchOutOfOrder() {
+        orders.produce(Attempt.Content.idempotent("created", 7, 0)).awaitAcknowledged();
+        cluster.isolate(a);
+        orders.awaitLeaderOtherThan(a);
+        orders.produce(Attempt.Content.idempotent("paid", 7, 1)).awaitAcknowledged();
+
+        var next = orders.produceVia(a, Attempt.Content.idempotent("shipped", 7, 2));
+
+        assertThat(next.awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
+    }
+
+    @Test
     void aLostAppendIsSentAgainWithoutDroppingTheFollower() {
         var lost = cluster.network().hold(sent -> sent.to() == b.id() && sent.message() instanceof ReplicationMessage);
         var paid = orders.produce("paid");

@@ -1,0 +1,19 @@
+package quire.model;
+
+import java.util.List;
+
+/**
+ * Shows that a node's admin request has been carried out, so that a copy of it gets the same answer and does nothing.
+ *
+ * @param floor the oldest request that the node was still waiting for when it sent this one
+ */
+public record Receipt(Member from, long requestId, long floor, List<AdminResult> results) {
+    void write(ByteWriter out) {
+        from.write(out);
+        out.int64(requestId).int64(floor).list(results, AdminResult::write);
+    }
+
+    static Receipt read(ByteReader in) {
+        return new Receipt(Member.read(in), in.int64(), in.int64(), in.list(AdminResult::read));
+    }
+}
