@@ -1,5 +1,6 @@
 package quire.bench;
 
+import java.nio.file.Files;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -169,8 +170,12 @@ public final class Bench {
     }
 
     private Trial trial(long rate, Duration warmup, Duration duration, boolean mayGiveUp) {
-        return new TrialRun(generator, cpu, progress, rate)
+        return new TrialRun(generator, cpu, progress, rate, this::isToldToStop)
                 .run(System.nanoTime() + warmup.toNanos(), (int) duration.toSeconds(), mayGiveUp, options.patience);
+    }
+
+    private boolean isToldToStop() {
+        return options.rate != null && options.stopFile != null && Files.exists(options.stopFile);
     }
 
     private static double secondsSince(long startNanos) {

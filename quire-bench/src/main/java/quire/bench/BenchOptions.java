@@ -1,5 +1,6 @@
 package quire.bench;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,13 @@ public final class BenchOptions {
             converter = Span.class,
             description = "Load before measuring starts.")
     Duration warmup = Duration.ofSeconds(10);
+
+    @Option(
+            names = "--stop-file",
+            paramLabel = "FILE",
+            description = "With --rate: end early, and verify as usual, once this file exists.")
+    @Nullable
+    Path stopFile;
 
     @Option(names = "--start-rate", paramLabel = "MSGS/S", description = "Where the search begins.")
     long startRate = 10_000;

@@ -1,5 +1,6 @@
 package quire.bench;
 
+import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,15 +31,17 @@ final class TrialRun {
     private final CpuClock cpu;
     private final Progress progress;
     private final long rate;
+    private final BooleanSupplier toldToStop;
     private final Tally measured = new Tally();
     private final Tally withStragglers = new Tally();
     private final List<Second> timeline = new ArrayList<>();
 
-    TrialRun(Generator generator, CpuClock cpu, Progress progress, long rate) {
+    TrialRun(Generator generator, CpuClock cpu, Progress progress, long rate, BooleanSupplier toldToStop) {
         this.generator = generator;
         this.cpu = cpu;
         this.progress = progress;
         this.rate = rate;
+        this.toldToStop = toldToStop;
     }
 
     /** @param mayGiveUp whether to stop as soon as the limits can no longer be met */
@@ -66,6 +69,9 @@ final class TrialRun {
             measured.add(last.tally());
             record(last.tally(), last.backlog());
             gaveUp = mayGiveUp && timeline.size() < seconds && isHopeless(last, seconds);
+            if (toldToStop.getAsBoolean()) {
+                break;
+            }
         }
         double elapsed = System.nanoTime() - start;
         int held = timeline.size();
@@ -75,7 +81,7 @@ final class TrialRun {
         }
         var effort = Effort.of(
                 round((cpu.ownNanos() - ownStart) / elapsed), round(busiest), Latency.millis(measured.lateness, 99));
-        if (gaveUp) {
+        if (held < seconds) {
             generator.load(0, start, measureFrom, start);
         }
 

@@ -1,0 +1,102 @@
+"""A local cluster, driven as an operator would: by the command line, signals and the HTTP port."""
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from contextlib import suppress
+from pathlib import Path
+
+PORTS_PER_NODE = 4
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def until(what, condition, seconds=120, every=0.05):
+    """Returns the condition's first true value."""
+    deadline = time.monotonic() + seconds
+    while not (value := condition()):
+        if time.monotonic() > deadline:
+            raise SystemExit(f"failover: waited {seconds} s for {what}")
+        time.sleep(every)
+    return value
+
+
+class Cluster:
+    def __init__(self, options, size):
+        self.options = options
+        self.size = size
+        self.bootstrap = ",".join(f"127.0.0.1:{self.port(node)}" for node in (1, 2, 3))
+        self.folder = Path(tempfile.mkdtemp(prefix="failover-", dir=options.data))
+        if options.out:
+            options.out.mkdir(parents=True, exist_ok=True)
+
+    def __enter__(self):
+        try:
+            self.grow(self.size)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for node in self.nodes():
+            with suppress(OSError):
+                self.signal(node, signal.SIGKILL)
+        if self.options.out:
+            for file in [*self.folder.glob("*.log"), *self.folder.glob("*.json")]:
+                shutil.copy(file, self.options.out)
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def nodes(self):
+        return range(1, self.size + 1)
+
+    def port(self, node):
+        return self.options.port + PORTS_PER_NODE * (node - 1)
+
+    def command(self, *arguments, **how):
+        """Starts `quire cluster ...`, whose nodes inherit its processors."""
+        confined = ["taskset", "-c", self.options.node_cpus] if self.options.node_cpus else []
+        return subprocess.Popen([*confined, self.options.quire, "cluster", *arguments, "--dir", self.folder],
+                                stdout=subprocess.DEVNULL, text=True, **how)
+
+    def start_stopped(self):
+        settings = [word for setting in self.options.set for word in ("--set", setting)]
+        return self.command("up", "--nodes", str(self.size), "--port", str(self.options.port), *settings,
+                            stderr=subprocess.PIPE)
+
+    def grow(self, size):
+        self.size = size
+        finish(self.start_stopped())
+
+    def signal(self, node, number):
+        pid = int((self.folder / f"node-{node}.pid").read_text())
+        # The pid of a node that has stopped may since have gone to another program.
+        if str(self.folder).encode() in Path(f"/proc/{pid}/cmdline").read_bytes():
+            os.kill(pid, number)
+
+    def ask(self, node, path, method="GET"):
+        """The body of the answer, or None if there is no good one."""
+        request = urllib.request.Request(f"http://127.0.0.1:{self.port(node) + 3}{path}", method=method)
+        try:
+            with HTTP.open(request, timeout=10) as answer:
+                return answer.read()
+        except OSError:
+            return None
+
+    def report(self, node):
+        return json.loads(self.ask(node, "/api/node") or "null")
+
+    def survey(self, node=1):
+        return json.loads(until(f"node {node} to describe the cluster", lambda: self.ask(node, "/api/cluster")))
+
+    def log(self, node):
+        return (self.folder / f"node-{node}.log").read_text()
+
+
+def finish(process):
+    _, complaint = process.communicate()
+    if process.returncode:
+        raise SystemExit(f"failover: {complaint}")

@@ -1,0 +1,222 @@
+"""The events. Each yields the figures of one trial after another, and leaves the cluster whole."""
+import re
+import signal
+import statistics
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .cluster import finish, until
+
+
+def millis_since(moment):
+    return round(1000 * (time.monotonic() - moment))
+
+
+def counters(survey, node):
+    return next(row for row in survey["nodes"] if row["id"] == node)["report"]["engine"]["counters"]
+
+
+def held_by(survey, node):
+    return [journal for journal in survey["journals"] if node in journal["replicas"]]
+
+
+def moves(before, after):
+    return sum(new["epoch"] - old["epoch"] for old, new in zip(before["journals"], after["journals"]))
+
+
+def victims(cluster, options, controller):
+    """Yields a survey and a node to hit: the controllers' leader, or else each other node that leads, in turn."""
+    turn = 0
+    for _ in range(options.trials):
+        survey = until("a controller", lambda: (found := cluster.survey())["controller"] and found)
+        others = [row["id"] for row in survey["nodes"] if row["id"] != survey["controller"] and row["leads"]]
+        turn = next((node for node in others if node > turn), others[0])
+        yield survey, survey["controller"] if controller else turn
+
+
+def await_commits(cluster, survey, victim):
+    """Returns once every journal of the victim, which is out, has committed without it."""
+    def committed(journals):
+        peers = {node for journal in journals for node in journal["replicas"]} - {victim}
+        with ThreadPoolExecutor(8) as pool:
+            replicas = [row for report in pool.map(cluster.report, peers) for row in report["engine"]["replicas"]]
+        return [(row["journal"], row["role"].upper(), row["committedEnd"]) for row in replicas]
+
+    waiting = {journal["id"]: journal for journal in held_by(survey, victim) if victim in journal["inSync"]}
+    time.sleep(0.3)
+    stuck_at = {}
+    for journal, role, committed_end in committed(waiting.values()):
+        stuck_at[journal] = max(stuck_at.get(journal, 0), committed_end if role == "LEADER" else 0)
+
+    def all_resumed():
+        for journal, role, committed_end in committed(waiting.values()):
+            if journal in waiting and role == "LEADER" and committed_end > stuck_at[journal]:
+                del waiting[journal]
+        return not waiting
+
+    until(f"the journals of node {victim} to commit", all_resumed)
+
+
+def await_rejoined(cluster, load, node):
+    """Ready, and leading again, if the controller means it to."""
+    until(f"node {node} to be ready", lambda: cluster.ask(node, "/health/ready"))
+    deadline = time.monotonic() + 3
+    until("its share", lambda: time.monotonic() > deadline or any(
+        row["role"].upper() == "LEADER" for row in cluster.report(node)["engine"]["replicas"]), every=0.2)
+    load.await_caught_up()
+
+
+def restart(cluster, load, victim):
+    def replicating():
+        report = cluster.report(victim)
+        return report and report["engine"]["counters"]["replicationMessages"] and report
+
+    began = time.monotonic()
+    starting = cluster.start_stopped()
+    replicating_ms = until(f"node {victim} to replicate", replicating)["uptimeMillis"]
+    until(f"node {victim} to be ready", lambda: cluster.ask(victim, "/health/ready"))
+    ready = cluster.report(victim)
+    finish(starting)
+    await_rejoined(cluster, load, victim)
+    return {"start to replicating, ms": replicating_ms,
+            "start to in sync, ms": ready["uptimeMillis"],
+            "stall while it returns, ms": load.stall_ms(began),
+            "metadata that it pulls, bytes": ready["engine"]["counters"]["metadataBytes"]}
+
+
+def kill(cluster, load, options, controller=False):
+    for before, victim in victims(cluster, options, controller):
+        witness = 1 if victim != 1 else 2
+        began = time.monotonic()
+        cluster.signal(victim, signal.SIGKILL)
+        await_commits(cluster, before, victim)
+        load.await_caught_up(not_before=began + 1.5)
+        figures = {"node": victim, "stall, ms": load.stall_ms(began)}
+        down = cluster.survey(witness)
+        figures |= restart(cluster, load, victim)
+        after = cluster.survey(witness)
+
+        def grew(counter, survey):
+            return counters(survey, witness)[counter] - counters(before, witness)[counter]
+
+        held = held_by(before, victim)
+        yield figures | {
+            "journals moved by the kill": moves(before, down),
+            "commits for the kill": grew("metadataCommits", down),
+            "other journals changed by the kill": sum(
+                old != new for old, new in zip(before["journals"], down["journals"]) if old not in held),
+            "journals moved in all": moves(before, after),
+            "commits in all": grew("metadataCommits", after),
+            "metadata to each other node, bytes": grew("metadataBytes", after)}
+
+
+def pause(cluster, load, options, controller=False):
+    for before, victim in victims(cluster, options, controller):
+        began = time.monotonic()
+        cluster.signal(victim, signal.SIGSTOP)
+        await_commits(cluster, before, victim)
+        figures = {"node": victim, "until its journals commit, ms": millis_since(began)}
+        until("the clients to give up on the node", lambda: any(second.retried for second in load.since(began + 2.9)))
+        load.await_caught_up(not_before=time.monotonic() + 1)
+        figures["stall, ms"] = load.stall_ms(began)
+        resumed = time.monotonic()
+        cluster.signal(victim, signal.SIGCONT)
+        await_rejoined(cluster, load, victim)
+        yield figures | {"stall while it returns, ms": load.stall_ms(resumed)}
+
+
+def rolling_restart(cluster, load, _):
+    """One trial a node. The last lasts until that node leads again."""
+    began = time.monotonic()
+    rolling = cluster.command("restart", stderr=subprocess.PIPE)
+    left = cluster.size
+    for line in rolling.stderr:
+        if not (back := re.match(r"Node (\d+) is back after ([\d.]+) s", line)):
+            continue
+        left -= 1
+        if not left:
+            await_rejoined(cluster, load, int(back[1]))
+        if load.since(began):
+            yield {"node": int(back[1]), "stall, ms": load.stall_ms(began), "stop to ready, s": float(back[2])}
+            began = load.latest().ended
+    if rolling.wait():
+        raise SystemExit(f"failover: {line}")
+
+
+def spread(cluster, label):
+    """The most and least that a node holds, leads and is sent, which takes three seconds to measure."""
+    before = cluster.survey()
+    time.sleep(3)
+    after = cluster.survey()
+    rows = [row for row in after["nodes"] if row["duty"].upper() == "NORMAL"]
+    sent = [counters(after, row["id"])["messages"] - counters(before, row["id"])["messages"] for row in rows]
+    shares = {"replicas": [row["holds"] for row in rows], "journals led": [row["leads"] for row in rows],
+              "load, % of the mean": [round(100 * each / statistics.mean(sent)) for each in sent]}
+    return {f"{label}: {end.__name__} {name}": end(values) for name, values in shares.items() for end in (min, max)}
+
+
+def await_settled(cluster):
+    """Returns the survey, and the moment, after which no journal changed for five seconds."""
+    def settled():
+        nonlocal survey, changed
+        latest = cluster.survey()
+        if latest["journals"] != survey["journals"] or any(row["leaving"] for row in latest["journals"]):
+            survey, changed = latest, time.monotonic()
+        return time.monotonic() - changed > 5
+
+    survey, changed = cluster.survey(), time.monotonic()
+    until("the journals to settle", settled, seconds=900, every=1)
+    return survey, changed
+
+
+def resize(cluster, load, options):
+    def figures(label, before, began):
+        after, settled = await_settled(cluster)
+        return {f"{label}: took, s": round(settled - began), f"{label}: stall, ms": load.stall_ms(began),
+                f"{label}: new epochs": moves(before, after)} | spread(cluster, label)
+
+    before, began = cluster.survey(), time.monotonic()
+    cluster.grow(options.nodes)
+    yield figures("growing", before, began)
+
+    before, began = cluster.survey(), time.monotonic()
+    for node in cluster.nodes()[3:]:
+        until(f"node {node} to be decommissioned",
+              lambda: cluster.ask(1, f"/api/duty?node={node}&duty=decommission", "POST"))
+    until("the nodes to drain", lambda: not any(row["holds"] for row in cluster.survey()["nodes"][3:]),
+          seconds=900, every=1)
+    for node in cluster.nodes()[3:]:
+        cluster.signal(node, signal.SIGTERM)
+    until("the cluster to forget them", lambda: len(cluster.survey()["nodes"]) == 3, every=1)
+    yield figures("shrinking", before, began)
+
+
+def calm(cluster, load, options):
+    """Nothing is done, so whatever fails over does so needlessly. Leaders that move otherwise were balanced."""
+    def logged(pattern):
+        return [len(re.findall(pattern, cluster.log(node))) for node in cluster.nodes()]
+
+    def totals():
+        survey = cluster.survey()
+        return {"nodes taken for dead": max(logged(r"Node \d+ is down")),
+                "changes of controller": sum(logged("now the active controller")),
+                "in-sync changes, over all replicas": sum(
+                    counters(survey, node)["inSyncChanges"] for node in cluster.nodes()),
+                "leaders moved": sum(journal["epoch"] for journal in survey["journals"])}
+
+    before, began = totals(), time.monotonic()
+    time.sleep(options.watch)
+    yield {name: total - before[name] for name, total in totals().items()} | {
+        "acknowledged a second": round(statistics.mean(second.acknowledged for second in load.since(began)))}
+
+
+EVENTS = {
+    "kill": kill,
+    "kill-controller": lambda *context: kill(*context, controller=True),
+    "pause": pause,
+    "pause-controller": lambda *context: pause(*context, controller=True),
+    "rolling-restart": rolling_restart,
+    "resize": resize,
+    "calm": calm,
+}
