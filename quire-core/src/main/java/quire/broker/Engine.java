@@ -56,7 +56,8 @@ public final class Engine implements Broker {
                 withJournal(replication.journal(), journal -> journal.receive(from, replication));
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
             case ControlMessage.Ping ping -> onPing(from.node(), ping);
-            case ControlMessage.Offer(long clusterId, long version) -> feed.onOffer(from.node(), clusterId, version);
+            case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
+            case ControlMessage.Outset outset -> feed.onOutset(outset);
             case ControlMessage.Commit(byte[] changeSet) -> feed.onCommit(from.node(), changeSet);
             case ControlMessage.Backlog backlog -> feed.onBacklog(backlog);
             case ControlMessage.AdminReply reply -> admin.onReply(reply);

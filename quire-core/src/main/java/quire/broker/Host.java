@@ -21,6 +21,12 @@ public interface Host extends Network {
     /** Called after each change, so that the host knows where nodes are. */
     void topologyChanged(Topology topology);
 
+    /** What {@link #saveCatalog} was last given, or any other bytes, or none. Called once, at the start. */
+    byte[] savedCatalog();
+
+    /** Called on the maintenance thread. It needn't be durable, or even succeed. */
+    void saveCatalog(byte[] image);
+
     /** The node can't safely go on. The reason is one line for the operator. */
     void fail(String reason);
 }

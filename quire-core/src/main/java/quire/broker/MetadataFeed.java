@@ -1,5 +1,11 @@
 package quire.broker;
 
+import quire.controller.ControlMessage.Offer;
+import quire.controller.ControlMessage.Outset;
+import quire.controller.ControlMessage.FirstPull;
+import quire.model.CatalogImage;
+import quire.model.Topic;
+import java.util.Optional;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,6 +28,10 @@ final class MetadataFeed {
     private final ClusterState.Observer topics;
     private final Runnable onAdvance;
     private final Set<Integer> foreignVoters = new HashSet<>();
+    private final CatalogCache cache;
+    /** What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. */
+    private CatalogImage saved;
+
     private long tick;
     private long pullAgainTick;
     private int pulledFrom;
@@ -32,6 +42,8 @@ final class MetadataFeed {
         this.cluster = node.cluster();
         this.topics = topics;
         this.onAdvance = onAdvance;
+        this.cache = new CatalogCache(node);
+        this.saved = CatalogImage.decode(node.host().savedCatalog());
     }
 
     /** An incarnation is random, so metadata that names this one is newer than anything the disk may remember. */
@@ -41,6 +53,7 @@ final class MetadataFeed {
     }
 
     void tick() {
+        cache.tick();
         if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController() && !isPullOverdue())) {
             return;
         }
@@ -56,6 +69,11 @@ final class MetadataFeed {
         }
     }
 
+    /** A voter that doesn't know this incarnation may be far behind, and all the topics would then come as commits. */
+    void onOffer(int voter, Offer offer) {
+        onOffer(voter, offer.clusterId(), offer.registered() || cluster.version() > 0 ? offer.version() : 0);
+    }
+
     /** A voter has metadata up to a version. Returns false if it belongs to another cluster. */
     boolean onOffer(int voter, long clusterId, long version) {
         if (node.store().clusterId() != 0 && node.store().clusterId() != clusterId) {
@@ -68,7 +86,7 @@ final class MetadataFeed {
             pulledFrom = voter;
             offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
-            node.send(voter, new Pull(cluster.version()));
+            node.send(voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.version()));
         }
         return true;
     }
@@ -98,6 +116,23 @@ final class MetadataFeed {
         }
     }
 
+    void onOutset(Outset outset) {
+        if (cluster.version() > 0) {
+            return;
+        }
+        pullAgainTick = 0;
+        node.telemetry().metadataBytes +=
+                outset.snapshotWithoutTopics().length + outset.topics().bytes();
+        Optional<List<Topic>> current = saved.topicsWith(outset.topics());
+        if (current.isPresent() && cluster.advanceTo(outset.snapshotWithoutTopics(), current.get(), topics)) {
+            saved = CatalogImage.EMPTY;
+            if (outset.topics().isEmpty()) {
+                cache.markSaved();
+            }
+            advanced();
+        }
+    }
+
     void onBacklog(Backlog backlog) {
         pullAgainTick = 0;
         advance(backlog);
@@ -115,9 +150,12 @@ final class MetadataFeed {
                 node.telemetry().metadataCommits++;
             }
         }
-        if (cluster.version() == version) {
-            return;
+        if (cluster.version() != version) {
+            advanced();
         }
+    }
+
+    private void advanced() {
         if (node.store().clusterId() == 0) {
             node.store().joinCluster(cluster.clusterId());
         }

@@ -1,5 +1,6 @@
 package quire.controller;
 
+import quire.model.CatalogImage;
 import java.util.List;
 import quire.model.Address;
 import quire.model.AdminCommand;
@@ -38,6 +39,9 @@ public sealed interface ControlMessage extends Message {
     /** Asks any voter for the metadata after a version. */
     record Pull(long version) implements ToController {}
 
+    /** The same from a node that has no metadata yet, with the digests of the catalog image on its disk. */
+    record FirstPull(List<byte[]> digests) implements ToController {}
+
     record AboutJournal(JournalRequest request) implements ToController {}
 
     /** @param floor the oldest request that the node is still waiting for */
@@ -47,8 +51,12 @@ public sealed interface ControlMessage extends Message {
         }
     }
 
-    /** A voter's answer to a {@link Hello}: how much metadata it has to give. */
-    record Offer(long clusterId, long version) implements ControlMessage {}
+    /**
+     * A voter's answer to a {@link Hello}: how much metadata it has to give.
+     *
+     * @param registered whether that names the incarnation that asked
+     */
+    record Offer(long clusterId, long version, boolean registered) implements ControlMessage {}
 
     /** From the active controller. Liveness takes a round trip, so that a one-way cut counts as a cut. */
     record Ping(long clusterId, long term, long version) implements ControlMessage {}
@@ -58,6 +66,14 @@ public sealed interface ControlMessage extends Message {
 
     /** The answer to a {@link Pull}: the missing commits, or else a snapshot. */
     record Backlog(byte[] snapshot, List<byte[]> changeSets) implements ControlMessage {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
+    /** The answer to a {@link FirstPull}. */
+    record Outset(byte[] snapshotWithoutTopics, CatalogImage.Difference topics) implements ControlMessage {
         @Override
         public Lane lane() {
             return Lane.BULK;
@@ -87,7 +103,7 @@ public sealed interface ControlMessage extends Message {
             case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
             case AdminRequest m ->
                 out.int8(FIRST_TAG + 4).int64(m.id()).int64(m.floor()).list(m.commands(), AdminCommand::write);
-            case Offer m -> out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version());
+            case Offer m -> out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
             case Ping m ->
                 out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()).int64(m.version());
             case Commit m -> out.int8(FIRST_TAG + 7).bytes(m.changeSet());
@@ -98,6 +114,8 @@ public sealed interface ControlMessage extends Message {
             case Yield m ->
                 out.int8(FIRST_TAG + 10).int32(m.journal()).int32(m.epoch()).int32(m.successor());
             case Knock m -> out.int8(FIRST_TAG + 11).bool(m.answer());
+            case FirstPull m -> out.int8(FIRST_TAG + 12).list(m.digests(), (digest, o) -> o.bytes(digest));
+            case Outset m -> m.topics().write(out.int8(FIRST_TAG + 13).bytes(m.snapshotWithoutTopics()));
         }
     }
 
@@ -108,13 +126,15 @@ public sealed interface ControlMessage extends Message {
             case 2 -> new Pull(in.int64());
             case 3 -> new AboutJournal(JournalRequest.read(in));
             case 4 -> new AdminRequest(in.int64(), in.int64(), in.list(AdminCommand::read));
-            case 5 -> new Offer(in.int64(), in.int64());
+            case 5 -> new Offer(in.int64(), in.int64(), in.bool());
             case 6 -> new Ping(in.int64(), in.int64(), in.int64());
             case 7 -> new Commit(in.bytes());
             case 8 -> new Backlog(in.bytes(), in.list(ByteReader::bytes));
             case 9 -> new AdminReply(in.int64(), in.int64(), in.list(AdminResult::read));
             case 10 -> new Yield(in.int32(), in.int32(), in.int32());
             case 11 -> new Knock(in.bool());
+            case 12 -> new FirstPull(in.list(ByteReader::bytes));
+            case 13 -> new Outset(in.bytes(), CatalogImage.Difference.read(in));
             default -> throw new MalformedException("unknown kind of control message " + tag);
         };
     }

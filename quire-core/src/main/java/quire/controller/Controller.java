@@ -1,5 +1,9 @@
 package quire.controller;
 
+import quire.controller.ControlMessage.Outset;
+import quire.controller.ControlMessage.FirstPull;
+import quire.model.NodeInfo;
+import quire.model.CatalogImage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -33,6 +37,8 @@ public final class Controller implements Quorum.Listener {
     private final ArrayDeque<byte[]> history = new ArrayDeque<>();
 
     private long historyBytes;
+    private CatalogImage image = CatalogImage.EMPTY;
+    private long imageRevision;
     private @Nullable ActiveController active;
 
     /** @param thread runs tasks on the controller's one thread */
@@ -48,8 +54,14 @@ public final class Controller implements Quorum.Listener {
             sendBacklog(from.node(), version);
             return;
         }
+        if (message instanceof FirstPull(var digests)) {
+            network.send(from.node(), new Outset(state.snapshotWithoutTopics(), image().beyond(digests)));
+            return;
+        }
         if (message instanceof Hello && state.clusterId() != 0) {
-            network.send(from.node(), new Offer(state.clusterId(), state.version()));
+            boolean registered = state.topology().node(from.node()) instanceof NodeInfo node
+                    && node.member().equals(from);
+            network.send(from.node(), new Offer(state.clusterId(), state.version(), registered));
         }
         if (active != null) {
             active.receive(from, message);
@@ -67,6 +79,14 @@ public final class Controller implements Quorum.Listener {
         if (active != null) {
             active.tick();
         }
+    }
+
+    private CatalogImage image() {
+        if (imageRevision != state.catalog().revision()) {
+            imageRevision = state.catalog().revision();
+            image = CatalogImage.of(state.catalog().topics());
+        }
+        return image;
     }
 
     private void sendBacklog(int node, long version) {
@@ -109,6 +129,8 @@ public final class Controller implements Quorum.Listener {
         notLeading();
         state = new ClusterState();
         state.advanceTo(snapshot, ClusterState.Observer.NONE);
+        image = CatalogImage.EMPTY;
+        imageRevision = 0;
         history.clear();
         historyBytes = 0;
     }

@@ -1,5 +1,6 @@
 package quire.model;
 
+import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ public final class Catalog {
     private volatile long nextTopicNumber = 1;
     private volatile int partitionCount;
     private volatile long firstProducerIdAfterRebirths;
+    private long revision;
 
     public Tenants tenants() {
         return tenants;
@@ -84,6 +86,11 @@ public final class Catalog {
         return partitionsByJournal.getOrDefault(journal, 0);
     }
 
+    /** For the writing thread only. Rises whenever a topic changes in this copy, and means nothing to other copies. */
+    public long revision() {
+        return revision;
+    }
+
     /** For the writing thread only. May be true by chance. */
     public boolean wasRecentlyDeleted(String name) {
         return deletedNameHashes.contains(name.hashCode());
@@ -92,6 +99,7 @@ public final class Catalog {
     /** Returns the topic that it replaces. */
     @Nullable
     Topic put(Topic topic) {
+        revision++;
         Topic before = byNumber.put(topic.number(), topic);
         byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
@@ -105,6 +113,7 @@ public final class Catalog {
     Topic remove(long number) {
         Topic topic = byNumber.remove(number);
         if (topic != null) {
+            revision++;
             byName.remove(topic.name(), topic);
             byTenant.remove(new Owned(topic.tenant(), number));
             countPartitions(topic, 0, -1);
@@ -123,17 +132,17 @@ public final class Catalog {
         partitionCount += sign * (topic.partitionCount() - fromIndex);
     }
 
-    void write(ByteWriter out) {
+    void write(ByteWriter out, Collection<Topic> topics) {
         out.int64(nextTopicNumber)
-                .list(byNumber.values(), Topic::write)
+                .list(topics, Topic::write)
                 .list(deletedNameHashes, (hash, o) -> o.int32(hash));
         tenants.write(out);
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
-    void advanceTo(ByteReader in, ClusterState.Observer observer) {
+    void advanceTo(ByteReader in, List<Topic> leftOut, ClusterState.Observer observer) {
         long next = in.int64();
-        List<Topic> topics = in.list(Topic::read);
+        List<Topic> topics = Stream.concat(in.list(Topic::read).stream(), leftOut.stream()).toList();
         Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
         for (Topic topic : List.copyOf(byNumber.values())) {
             if (!kept.contains(topic.number())) {

@@ -1,5 +1,6 @@
 package quire.model;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,16 +91,30 @@ public final class ClusterState {
     }
 
     public byte[] snapshot() {
+        return snapshot(catalog.topics());
+    }
+
+    /** Its size follows the numbers of nodes, journals and tenants. The topics travel as a {@link CatalogImage}. */
+    public byte[] snapshotWithoutTopics() {
+        return snapshot(List.of());
+    }
+
+    private byte[] snapshot(Collection<Topic> topics) {
         ByteWriter out =
                 new ByteWriter().int8(FORMAT).int64(version).int64(clusterId).int64(nextProducerId);
         out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
-        catalog.write(out);
+        catalog.write(out, topics);
         receipts.write(out);
         return out.toArray();
     }
 
     /** Jumps ahead to a snapshot. Returns false, and does nothing, if it is no newer than this state. */
     public boolean advanceTo(byte[] snapshot, Observer observer) {
+        return advanceTo(snapshot, List.of(), observer);
+    }
+
+    /** The same for a snapshot from which these topics were left out. */
+    public boolean advanceTo(byte[] snapshot, List<Topic> leftOut, Observer observer) {
         ByteReader in = new ByteReader(snapshot);
         if (in.int8() != FORMAT) {
             throw new MalformedException("this metadata snapshot was written by a newer version of Quire");
@@ -113,7 +128,7 @@ public final class ClusterState {
         var nodes = new TreeMap<Integer, NodeInfo>();
         in.list(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
         topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.list(JournalRow::read));
-        catalog.advanceTo(in, observer);
+        catalog.advanceTo(in, leftOut, observer);
         receipts = Receipts.read(in);
         version = newVersion;
         return true;

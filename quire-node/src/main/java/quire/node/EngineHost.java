@@ -42,6 +42,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Fuse fuse;
     private final Pace pace = new Pace();
     private final EventLoop loop = Sockets.newLoop("engine", pace);
+    private final CatalogFile catalogFile;
     private final Executor engineThread;
     private final Executor readers;
     private final Executor maintenance;
@@ -52,6 +53,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     EngineHost(NodeConfig config, @Nullable Tls tls, Fuse fuse) throws IOException {
         this.fuse = fuse;
+        this.catalogFile = new CatalogFile(config.data());
         this.engineThread = fuse.guard(loop);
         this.readers = threads("reader", READER_THREADS);
         this.maintenance = threads("maintenance", 1);
@@ -181,6 +183,16 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public void topologyChanged(Topology topology) {
         links.topologyChanged(topology);
+    }
+
+    @Override
+    public byte[] savedCatalog() {
+        return catalogFile.read();
+    }
+
+    @Override
+    public void saveCatalog(byte[] image) {
+        catalogFile.write(image);
     }
 
     @Override

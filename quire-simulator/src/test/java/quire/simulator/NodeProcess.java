@@ -198,6 +198,16 @@ final class NodeProcess implements Host {
     }
 
     @Override
+    public byte[] savedCatalog() {
+        return node.savedCatalog();
+    }
+
+    @Override
+    public void saveCatalog(byte[] image) {
+        node.saveCatalog(image);
+    }
+
+    @Override
     public void fail(String reason) {
         node.onFailure(reason);
     }

@@ -21,6 +21,7 @@ public final class SimulatedNode {
     private final World world;
     private final int id;
     private SimulatedDisk disk = new SimulatedDisk();
+    private byte[] savedCatalog = new byte[0];
     private @Nullable NodeProcess process;
     private boolean hasPower = true;
     private boolean powerFailing;
@@ -94,6 +95,15 @@ public final class SimulatedNode {
     @Nullable
     NodeProcess process() {
         return process;
+    }
+
+    /** The image of the catalog that it keeps for its next start. It outlasts even a change of disk. */
+    public byte[] savedCatalog() {
+        return savedCatalog;
+    }
+
+    public void saveCatalog(byte[] image) {
+        savedCatalog = image;
     }
 
     boolean hasPower() {

@@ -1,0 +1,126 @@
+package quire.model;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * A catalog's topics, encoded on a fixed number of shelves, so that whoever has an earlier image needs only the shelves
+ * that differ. Shelves are known by their content and never by a version. So an image that is old, damaged, another
+ * cluster's or from a history that the controllers have lost is merely less useful.
+ */
+public final class CatalogImage {
+    private static final int SHELVES = 256;
+    private static final int DIGEST_BYTES = 16;
+    /** Stands for a shelf that the receiver has. A real one holds at least its count of topics. */
+    private static final byte[] SAME = new byte[0];
+
+    public static final CatalogImage EMPTY = of(List.of());
+
+    private final List<byte[]> shelves;
+    private final List<byte[]> digests;
+
+    /** @param fingerprint of the whole image that these shelves complete */
+    public record Difference(List<byte[]> shelves, byte[] fingerprint) {
+        public void write(ByteWriter out) {
+            out.list(shelves, (shelf, o) -> o.bytes(shelf)).bytes(fingerprint);
+        }
+
+        public static Difference read(ByteReader in) {
+            return new Difference(in.list(ByteReader::bytes), in.bytes());
+        }
+
+        public int bytes() {
+            return shelves.stream().mapToInt(shelf -> Integer.BYTES + shelf.length).sum() + fingerprint.length;
+        }
+
+        public boolean isEmpty() {
+            return shelves.stream().allMatch(shelf -> shelf.length == 0);
+        }
+    }
+
+    private CatalogImage(List<byte[]> shelves, List<byte[]> digests) {
+        this.shelves = shelves;
+        this.digests = digests;
+    }
+
+    private static CatalogImage ofShelves(List<byte[]> shelves) {
+        return new CatalogImage(
+                shelves, shelves.stream().map(shelf -> digest(List.of(shelf))).toList());
+    }
+
+    public static CatalogImage of(Collection<Topic> topics) {
+        List<List<Topic>> shelves = IntStream.range(0, SHELVES)
+                .<List<Topic>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+        topics.stream()
+                .sorted(Comparator.comparingLong(Topic::number))
+                .forEach(topic -> shelves.get((int) (topic.number() % SHELVES)).add(topic));
+        return ofShelves(shelves.stream()
+                .map(shelf -> new ByteWriter().list(shelf, Topic::write).toArray())
+                .toList());
+    }
+
+    public byte[] encode() {
+        return new ByteWriter().list(shelves, (shelf, o) -> o.bytes(shelf)).toArray();
+    }
+
+    /** Takes any bytes. It needs no stored checksum, since a damaged shelf's digest matches nobody's. */
+    public static CatalogImage decode(byte[] bytes) {
+        try {
+            List<byte[]> shelves = new ByteReader(bytes).list(ByteReader::bytes);
+            return shelves.size() == SHELVES ? ofShelves(shelves) : EMPTY;
+        } catch (MalformedException _) {
+            return EMPTY;
+        }
+    }
+
+    public List<byte[]> digests() {
+        return digests;
+    }
+
+    /** What the holder of an image with these digests lacks of this one. */
+    public Difference beyond(List<byte[]> theirs) {
+        return new Difference(
+                IntStream.range(0, SHELVES)
+                        .mapToObj(i ->
+                                i < theirs.size() && Arrays.equals(theirs.get(i), digests.get(i)) ? SAME : shelves.get(i))
+                        .toList(),
+                digest(digests));
+    }
+
+    /** The other image's topics; empty if the difference wasn't taken against this image. */
+    public Optional<List<Topic>> topicsWith(Difference difference) {
+        List<byte[]> merged = new ArrayList<>(shelves);
+        List<byte[]> mergedDigests = new ArrayList<>(digests);
+        for (int i = 0; i < Math.min(SHELVES, difference.shelves().size()); i++) {
+            byte[] shelf = difference.shelves().get(i);
+            if (shelf.length > 0) {
+                merged.set(i, shelf);
+                mergedDigests.set(i, digest(List.of(shelf)));
+            }
+        }
+        return Arrays.equals(digest(mergedDigests), difference.fingerprint())
+                ? Optional.of(merged.stream()
+                        .flatMap(shelf -> new ByteReader(shelf).list(Topic::read).stream())
+                        .toList())
+                : Optional.empty();
+    }
+
+    /** Tenants choose names and settings, so it must be hard to make two shelves collide on purpose. */
+    private static byte[] digest(List<byte[]> parts) {
+        try {
+            MessageDigest sha = MessageDigest.getInstance("SHA-256");
+            parts.forEach(sha::update);
+            return Arrays.copyOf(sha.digest(), DIGEST_BYTES);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
+    }
+}

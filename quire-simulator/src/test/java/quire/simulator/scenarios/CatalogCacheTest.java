@@ -1,0 +1,102 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quire.broker.Standing;
+import quire.model.AdminCommand;
+import quire.model.CatalogImage;
+import quire.model.Topic;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+
+class CatalogCacheTest {
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).journalsPerNode(2).start();
+    private final SimulatedNode node = cluster.node(3);
+
+    @Test
+    void aRestartPullsNoMoreForAThousandTopicsThanForTen() {
+        createTopics(cluster, "few", 10);
+        long few = bytesPulledByARestart(node);
+
+        createTopics(cluster, "many", 1000);
+
+        assertThat(bytesPulledByARestart(node)).isLessThan(few * 5 / 4);
+        assertThat(bytesPulledByARestart(cluster.activeController())).isLessThan(few * 5 / 4);
+    }
+
+    @Test
+    void neitherAFailoverNorARestartWritesTheImage() {
+        createTopics(cluster, "orders", 10);
+        byte[] image = node.savedCatalog();
+
+        cluster.node(0).restart();
+        node.restart();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(node.savedCatalog()).isNotEmpty().isSameAs(image);
+    }
+
+    @Test
+    void aNodeThatMissedChangesPullsOnlyThose() {
+        createTopics(cluster, "orders", 1000);
+        node.kill();
+        cluster.administer(new AdminCommand.DeleteTopic(7));
+        cluster.administer(new AdminCommand.GrowTopic(8, 3));
+        createTopics(cluster, "late", 1);
+
+        assertThat(bytesPulledByARestart(node)).isLessThan(node.savedCatalog().length / 5);
+        assertThat(node.broker().cluster().catalog().isDeleted(7)).isTrue();
+    }
+
+    @Test
+    void aDamagedImageIsNotBelieved() {
+        createTopics(cluster, "orders", 300);
+        byte[] whole = node.savedCatalog();
+        for (int at : new int[] {0, 3, 7, 20, whole.length / 2, whole.length - 1}) {
+            byte[] damaged = whole.clone();
+            damaged[at] ^= 0x40;
+            node.saveCatalog(damaged);
+
+            bytesPulledByARestart(node);
+        }
+    }
+
+    /** As after the controllers have lost their latest commits, and made others with the same versions. */
+    @Test
+    void anImageFromAnotherHistoryIsNotBelieved() {
+        SimulatedCluster other = SimulatedCluster.withNodes(4).journalsPerNode(2).start();
+        createTopics(other, "lost", 20);
+        createTopics(cluster, "kept", 10);
+        node.saveCatalog(other.node(3).savedCatalog());
+
+        bytesPulledByARestart(node);
+    }
+
+    private static void createTopics(SimulatedCluster in, String prefix, int count) {
+        List<AdminCommand> commands = IntStream.range(0, count)
+                .<AdminCommand>mapToObj(i -> new AdminCommand.CreateTopic(prefix + i, 2, Map.of(), i))
+                .toList();
+        in.await(in.node(0).broker().administer(commands, 5000));
+        in.runFor(ofSeconds(5));
+    }
+
+    /** Also checks that it then has the same topics as everybody else. */
+    private long bytesPulledByARestart(SimulatedNode restarted) {
+        restarted.restart();
+        cluster.runUntil(() -> restarted.broker().standing() == Standing.SERVING, ofSeconds(10));
+        long bytes = restarted.broker().status().counters().metadataBytes();
+        cluster.runFor(ofSeconds(5));
+        assertThat(cluster.nodes()).allSatisfy(other -> assertThat(topicsOf(other)).isEqualTo(topicsOf(restarted)));
+        return bytes;
+    }
+
+    private static byte[] topicsOf(SimulatedNode holder) {
+        List<Topic> topics = List.copyOf(holder.broker().cluster().catalog().topics());
+        return CatalogImage.of(topics).encode();
+    }
+}
