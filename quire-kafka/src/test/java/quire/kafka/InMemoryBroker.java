@@ -105,6 +105,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         });
     }
 
+    /** Elects this node, which doesn't serve the journal until {@link #setLeader} says so. */
+    public void elect(int journal) {
+        onEngine(() -> apply(new Change.PutJournal(cluster.topology().journal(journal).withLeader(NODE))));
+    }
+
     public void setStanding(Standing newStanding) {
         onEngine(() -> {
             standing = newStanding;

@@ -173,6 +173,20 @@ class ProduceTest {
     }
 
     @Test
+    void aWriteThatArrivesWhileTheEpochIsStartingWaitsForIt() {
+        node.broker.setLeader(0, JournalRow.NOBODY);
+        node.broker.holdAppends(true);
+        node.broker.elect(0);
+
+        send(client, ORDERS, 0, batch("early"));
+        await("the batch has reached the engine", () -> node.broker.heldAppends() == 1);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+        node.broker.holdAppends(false);
+
+        assertThat(acknowledgement(client).baseOffset()).isZero();
+    }
+
+    @Test
     void aRefusalNamesTheNewLeader() {
         node.broker.addNode(2, 1234);
         node.broker.setLeader(0, 2);

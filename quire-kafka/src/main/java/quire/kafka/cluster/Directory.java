@@ -116,6 +116,15 @@ public final class Directory {
         return clientEpoch < journal.epoch() ? CLIENT_IS_BEHIND : CLIENT_IS_AHEAD;
     }
 
+    /** The partition's topic, if this node has been elected to lead it, though it may not be serving it yet. */
+    public @Nullable Topic topicIfElectedHere(PartitionRef partition) {
+        Topic topic = topic(partition.name(), partition.topicId());
+        if (topic == null || !has(topic, partition.index())) {
+            return null;
+        }
+        return topology().journal(topic.journalOf(partition.index())).leader() == broker.nodeId() ? topic : null;
+    }
+
     /** The leader to name in a refusal with this error, so that the client needn't ask (KIP-951). */
     public @Nullable LeaderHint hint(PartitionRef partition, Errors error) {
         if (error != Errors.NOT_LEADER_OR_FOLLOWER && error != Errors.FENCED_LEADER_EPOCH) {

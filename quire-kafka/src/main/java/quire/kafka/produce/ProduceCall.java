@@ -1,5 +1,6 @@
 package quire.kafka.produce;
 
+import quire.model.Topic;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -170,8 +171,16 @@ final class ProduceCall {
                 continue;
             }
             switch (directory.locate(write.partition, Directory.NO_EPOCH)) {
-                case Location.Here here -> append(write, batch, here);
-                case Location.Elsewhere(Errors error) -> refuseForNow(write, batch, error);
+                case Location.Here here -> append(write, batch, here.topic());
+                case Location.Elsewhere(Errors error) -> {
+                    // A client that follows a hint is often here before the new epoch has committed. The engine holds
+                    // its write, since a refusal that names no newer leader would cost it a whole retry backoff.
+                    if (directory.topicIfElectedHere(write.partition) instanceof Topic topic) {
+                        append(write, batch, topic);
+                    } else {
+                        refuseForNow(write, batch, error);
+                    }
+                }
                 case Location.Unknown unknown -> {
                     if (synced == null) {
                         return false;
@@ -189,17 +198,17 @@ final class ProduceCall {
         return true;
     }
 
-    private void append(Write write, byte[] batch, Location.Here here) {
-        if (InternalTopics.contains(here.topic().name())) {
+    private void append(Write write, byte[] batch, Topic topic) {
+        if (InternalTopics.contains(topic.name())) {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
         } else if (refused.wouldOvertake(write.partition, batch)) {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch was refused, and must be sent again first.");
-        } else if (!exchange.allowance().tryWrite(here.topic(), batch.length)) {
+        } else if (!exchange.allowance().tryWrite(topic, batch.length)) {
             write.refuse(Errors.POLICY_VIOLATION, "The tenant has stored all that its quota allows.");
         } else {
             write.batch = null;
             unfinished.incrementAndGet();
-            directory.broker().append(here.topic(), here.index(), batch, Broker.ANY_OFFSET, write);
+            directory.broker().append(topic, write.partition.index(), batch, Broker.ANY_OFFSET, write);
         }
     }
 
