@@ -117,13 +117,12 @@ def pause(cluster, load, options, controller=False):
         cluster.signal(victim, signal.SIGSTOP)
         await_commits(cluster, before, victim)
         figures = {"node": victim, "until its journals commit, ms": millis_since(began)}
-        until("the clients to give up on the node", lambda: any(second.retried for second in load.since(began + 2.9)))
-        load.await_caught_up(not_before=time.monotonic() + 1)
-        figures["stall, ms"] = load.stall_ms(began)
-        resumed = time.monotonic()
+        # So long that a client which gets over it only when the node wakes shows as a miss.
+        time.sleep(max(0, began + options.request_timeout + 3.5 - time.monotonic()))
         cluster.signal(victim, signal.SIGCONT)
+        time.sleep(1)
         await_rejoined(cluster, load, victim)
-        yield figures | {"stall while it returns, ms": load.stall_ms(resumed)}
+        yield figures | {"stall, ms": load.stall_ms(began)}
 
 
 def rolling_restart(cluster, load, _):

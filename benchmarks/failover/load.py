@@ -21,6 +21,7 @@ class Load:
         self.process = subprocess.Popen(
             [options.quire, "bench", "--bootstrap", cluster.bootstrap, "--partitions", str(options.partitions),
              "--rate", str(options.rate), "--warmup", f"{options.warmup}s", "--duration", "600m",
+             "--request-timeout", f"{options.request_timeout}s",
              "--stop-file", self.stop_file, "--json", cluster.folder / "bench.json", *options.bench],
             stderr=subprocess.PIPE, text=True)
         threading.Thread(target=self.follow, daemon=True).start()

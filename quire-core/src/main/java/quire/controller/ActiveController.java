@@ -82,6 +82,14 @@ final class ActiveController {
         this.nameReuse = new NameReuse(state);
     }
 
+    /** The silence that led to this election needn't be waited out a second time. */
+    void succeeds(Member predecessor, long silentTicks) {
+        if (state.topology().node(predecessor.node()) instanceof NodeInfo node
+                && node.member().equals(predecessor)) {
+            detector.wasAlreadySilent(node, silentTicks);
+        }
+    }
+
     void retire() {
         retired = true;
     }

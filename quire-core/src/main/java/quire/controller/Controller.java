@@ -40,6 +40,8 @@ public final class Controller implements Quorum.Listener {
     private CatalogImage image = CatalogImage.EMPTY;
     private long imageRevision;
     private @Nullable ActiveController active;
+    private @Nullable Member predecessor;
+    private long ticksSincePredecessor;
 
     /** @param thread runs tasks on the controller's one thread */
     public Controller(ControllerConfig config, Quorum quorum, Network network, Executor thread) {
@@ -75,7 +77,14 @@ public final class Controller implements Quorum.Listener {
         }
     }
 
+    /** This voter's node has had a ping from the active controller. */
+    public void pingedBy(Member controller) {
+        predecessor = controller;
+        ticksSincePredecessor = 0;
+    }
+
     public void tick() {
+        ticksSincePredecessor++;
         if (active != null) {
             active.tick();
         }
@@ -140,6 +149,9 @@ public final class Controller implements Quorum.Listener {
         notLeading();
         LOG.info("This node is now the active controller, in term {}", term);
         active = new ActiveController(config, term, clusterId, state, quorum, network, thread);
+        if (predecessor != null) {
+            active.succeeds(predecessor, ticksSincePredecessor);
+        }
         active.tick();
     }
 

@@ -10,8 +10,9 @@ import quire.model.NodeInfo;
 import quire.model.NodeInfo.Liveness;
 import quire.model.Ticks;
 
-/** The active controller's opinion of each node. It is never stored: a new controller gives everyone a fresh start. */
+/** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
 final class FailureDetector {
+    private static final int LAST_CHANCE_TICKS = Ticks.ofMillis(600);
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
 
@@ -52,6 +53,11 @@ final class FailureDetector {
         watch.answered = true;
         watch.refused = false;
         watch.stopping |= stopping;
+    }
+
+    /** It is still given time to answer a ping or two. */
+    void wasAlreadySilent(NodeInfo node, long ticks) {
+        watch(node).heardTick = tick - Math.min(ticks, Math.max(0, silenceTicks - LAST_CHANCE_TICKS));
     }
 
     void refused(NodeInfo node) {

@@ -129,6 +129,9 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                 engine.heardPeer();
             }
         } else {
+            if (message instanceof ControlMessage.Ping) {
+                toController(controller -> controller.pingedBy(from));
+            }
             fuse.run(() -> engine.receive(from, message));
         }
     }

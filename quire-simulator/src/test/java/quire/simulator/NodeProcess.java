@@ -114,6 +114,9 @@ final class NodeProcess implements Host {
                     broker.heardPeer();
                 }
             } else {
+                if (message instanceof ControlMessage.Ping) {
+                    onController(voter -> voter.pingedBy(from));
+                }
                 broker.receive(from, message);
             }
         });

@@ -96,7 +96,8 @@ public final class SimulatedNetwork {
         world.note(() -> "FAULT " + node + " gets no metadata");
         return hold(envelope -> envelope.to() == node.id()
                 && (envelope.message() instanceof ControlMessage.Commit
-                        || envelope.message() instanceof ControlMessage.Backlog));
+                        || envelope.message() instanceof ControlMessage.Backlog
+ || envelope.message() instanceof ControlMessage.Outset));
     }
 
     public Hold hold(Predicate<Envelope> which) {
