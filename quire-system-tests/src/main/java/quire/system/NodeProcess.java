@@ -1,5 +1,6 @@
 package quire.system;
 
+import java.util.function.Supplier;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -28,20 +29,26 @@ public final class NodeProcess {
 
     private final int id;
     private final Placement placement;
-    private final List<String> command;
+    private final Supplier<List<String>> options;
     private final String javaOptions;
     private final Path log;
+    private volatile int port;
     private volatile @Nullable Process process;
 
-    NodeProcess(int id, Placement placement, List<String> options, String javaOptions, Path log) {
+    NodeProcess(int id, Placement placement, Supplier<List<String>> options, String javaOptions, Path log) {
         this.id = id;
         this.placement = placement;
         this.javaOptions = javaOptions;
         this.log = log;
+        this.options = options;
+        this.port = placement.port();
+    }
+
+    private List<String> command() {
         List<String> arguments = new ArrayList<>(List.of("node", "--id", "" + id, "--data", data().toString()));
         arguments.addAll(List.of("--host", host(), "--port", "" + port()));
-        arguments.addAll(options);
-        command = Stream.concat(placement.wrapper().stream(), Distribution.command(arguments).stream())
+        arguments.addAll(options.get());
+        return Stream.concat(placement.wrapper().stream(), Distribution.command(arguments).stream())
                 .toList();
     }
 
@@ -55,7 +62,12 @@ public final class NodeProcess {
 
     /** The port for Kafka clients. */
     public int port() {
-        return placement.port();
+        return port;
+    }
+
+    /** Takes effect at its next start, and at each other node's if it is a controller. */
+    public void moveTo(int newPort) {
+        port = newPort;
     }
 
     public String address() {
@@ -92,7 +104,7 @@ public final class NodeProcess {
         if (isRunning()) {
             throw new IllegalStateException(this + " is already running");
         }
-        var builder = new ProcessBuilder(command)
+        var builder = new ProcessBuilder(command())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
         builder.environment().put("JAVA_OPTS", javaOptions);

@@ -44,7 +44,6 @@ public final class TestCluster
     private int controllers = 3;
     private String javaOptions = "-Xmx512m";
     private IntFunction<Placement> placements = this::onLoopback;
-    private String founders = "";
     private @Nullable Path directory;
     private @Nullable Admin admin;
     private boolean sharedByClass;
@@ -89,14 +88,9 @@ public final class TestCluster
 
     /** Starts all nodes and waits until they are ready. */
     public TestCluster start() {
-        List<Placement> placed =
-                IntStream.rangeClosed(1, size).mapToObj(placements).toList();
-        founders = IntStream.range(0, controllers)
-                .mapToObj(i -> (i + 1) + "@" + placed.get(i).host() + ":"
-                        + placed.get(i).port())
-                .collect(Collectors.joining(","));
+        IntStream.rangeClosed(1, size).mapToObj(placements).forEach(this::enlist);
         try {
-            placed.forEach(this::launch);
+            startStopped();
             awaitReady();
         } catch (RuntimeException | AssertionError e) {
             keepLogs = true;
@@ -108,7 +102,26 @@ public final class TestCluster
 
     /** Starts one more node, with the next id, without waiting for it. */
     public NodeProcess addNode() {
-        return launch(placements.apply(nodes.size() + 1));
+        NodeProcess node = enlist(placements.apply(nodes.size() + 1));
+        node.start();
+        return node;
+    }
+
+    /** Kills it, and deletes its data. */
+    public void removeLastNode() {
+        NodeProcess node = nodes.removeLast();
+        node.kill();
+        Directories.delete(node.data());
+    }
+
+    /** The first of four ports that a node could {@linkplain NodeProcess#moveTo move to}. */
+    public int sparePort() {
+        ports.add(PortBlock.reserve());
+        return ports.getLast().first();
+    }
+
+    public boolean sets(String key) {
+        return settings.stream().anyMatch(setting -> setting.startsWith(key + "="));
     }
 
     public void awaitReady() {
@@ -269,21 +282,22 @@ public final class TestCluster
         return Objects.requireNonNull(described.get(topic)).partitions().get(partition);
     }
 
-    private NodeProcess launch(Placement placement) {
+    private NodeProcess enlist(Placement placement) {
         int id = nodes.size() + 1;
-        List<String> options = new ArrayList<>(List.of("--controllers", founders));
-        options.addAll(settings);
-        var node =
-                new NodeProcess(id, placement, options, javaOptions, directory().resolve("node-" + id + ".log"));
-        nodes.add(node);
-        node.start();
-        return node;
+        nodes.add(new NodeProcess(
+                id, placement, this::nodeOptions, javaOptions, directory().resolve("node-" + id + ".log")));
+        return nodes.getLast();
+    }
+
+    private List<String> nodeOptions() {
+        String list = controllerNodes().stream()
+                .map(node -> node.id() + "@" + node.address())
+                .collect(Collectors.joining(","));
+        return Stream.concat(Stream.of("--controllers", list), settings.stream()).toList();
     }
 
     private Placement onLoopback(int id) {
-        PortBlock block = PortBlock.reserve();
-        ports.add(block);
-        return new Placement("127.0.0.1", block.first(), directory().resolve("node-" + id), List.of());
+        return new Placement("127.0.0.1", sparePort(), directory().resolve("node-" + id), List.of());
     }
 
     private NodeProcess awaitRunning(String role, Callable<Integer> holder) {

@@ -45,7 +45,14 @@ enum FaultKind {
 
     OVERLAPPING(Limit.QUORUM_LOST, Combinations::overlapping, NETWORK),
     ROLLING_KILLS(Limit.QUORUM_LOST, Combinations::rollingKills),
-    OLD_DISK_MEETS_LAGGARD(Limit.QUORUM_LOST, Combinations::oldDiskMeetsLaggard);
+    OLD_DISK_MEETS_LAGGARD(Limit.QUORUM_LOST, Combinations::oldDiskMeetsLaggard),
+
+    MAINTENANCE(Limit.SINGLE, Operations::maintenance),
+    ROLLING_RESTART(Limit.SINGLE, Operations::rollingRestart),
+    GROW_AND_SHRINK(Limit.SINGLE, Operations::growAndShrink),
+    DECOMMISSION(Limit.SINGLE, Operations::decommission),
+    GONE_FOR_GOOD(Limit.SINGLE, Operations::goneForGood),
+    REPLACE_CONTROLLER(Limit.SINGLE, Operations::replaceController);
 
     /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
     enum Limit {
@@ -70,7 +77,7 @@ enum FaultKind {
 
     /** Why this kind can't be run, if it can't. */
     Optional<String> obstacle(Set<Equipment> available, int controllers) {
-        if (this == KILL_ALL_ONE_STAYS_DOWN && controllers < 5) {
+        if (Set.of(KILL_ALL_ONE_STAYS_DOWN, DECOMMISSION, GONE_FOR_GOOD, REPLACE_CONTROLLER).contains(this) && controllers < 5) {
             return Optional.of(this + " needs five controllers");
         }
         return needs.stream()

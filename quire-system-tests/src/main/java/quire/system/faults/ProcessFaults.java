@@ -24,15 +24,19 @@ final class ProcessFaults {
     }
 
     static void terminate(Strike strike) {
+        stopCleanly(strike, strike.victim);
+        strike.outlast();
+        strike.victim.start();
+    }
+
+    static void stopCleanly(Strike strike, NodeProcess node) {
         long began = System.nanoTime();
-        int exitCode = strike.victim.terminate();
+        int exitCode = node.terminate();
         Duration took = Duration.ofNanos(System.nanoTime() - began);
         if (exitCode != 0 || took.compareTo(SHUTDOWN_LIMIT) > 0) {
             strike.mishap(
-                    "on SIGTERM %s exited with %d after %d ms".formatted(strike.victim, exitCode, took.toMillis()));
+                    "on SIGTERM %s exited with %d after %d ms".formatted(node, exitCode, took.toMillis()));
         }
-        strike.outlast();
-        strike.victim.start();
     }
 
     /** Around the failure timeout, so that the node often wakes in the middle of its own failover. */

@@ -27,6 +27,7 @@ final class Testbed implements AutoCloseable {
     private final @Nullable Network network;
     private final @Nullable FlushHook flushHook;
     private final Map<Integer, LoopDisk> disks = new HashMap<>();
+    private final Map<Integer, Placement> placements = new HashMap<>();
     private final boolean ownDisks;
     private final List<PortBlock> ports = new ArrayList<>();
 
@@ -45,7 +46,7 @@ final class Testbed implements AutoCloseable {
     }
 
     void start() {
-        cluster.placedBy(this::place).start();
+        cluster.placedBy(node -> placements.computeIfAbsent(node, this::place)).start();
     }
 
     Network network() {

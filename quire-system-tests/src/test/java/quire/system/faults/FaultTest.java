@@ -43,7 +43,9 @@ class FaultTest {
         BAD_FLUSHES(SLOW_DISK, FAILED_FLUSH),
         FULL_DISKS(FULL_DISK),
         POWER_CUTS(POWER_CUT, POWER_CUT_ALL, POWER_CUT_ALL_MID_FLUSH),
-        ONE_FLUSHED_COPY(POWER_CUT_ALL_ONE_DISK_LOST);
+        ONE_FLUSHED_COPY(POWER_CUT_ALL_ONE_DISK_LOST),
+        UPKEEP(MAINTENANCE, ROLLING_RESTART, REPLACE_CONTROLLER),
+        RESIZING(GROW_AND_SHRINK, DECOMMISSION, GONE_FOR_GOOD);
 
         final List<FaultKind> kinds;
 
@@ -70,6 +72,12 @@ class FaultTest {
     @Execution(ExecutionMode.CONCURRENT)
     void aSlowDiskUnderTheControllersLeaderDoesNotSlowItsOwnFailover() throws IOException {
         assertPromisesHold(List.of(SLOW_DISK), "--seed", "2", "--aims", "CONTROLLER", "--faults", "4");
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void aLostNodesReplicasAreRebuiltWithoutAnOperator() throws IOException {
+        assertPromisesHold(List.of(GONE_FOR_GOOD), "--seed", "1", "--set", "rebuild.grace.seconds=5");
     }
 
     private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {

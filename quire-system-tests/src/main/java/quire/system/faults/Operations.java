@@ -1,0 +1,129 @@
+package quire.system.faults;
+
+import quire.system.Processes;
+import java.util.concurrent.Callable;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.StreamSupport;
+import quire.system.Await;
+import quire.system.Directories;
+import quire.system.NodeProcess;
+import quire.system.TestCluster;
+
+/** What operators do, by the runbook and the command line, with a crash in the middle where one should be survived. */
+final class Operations {
+    private static final int LIMIT_SECONDS = 120;
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private Operations() {}
+
+    static void maintenance(Strike strike) {
+        order(strike.cluster, strike.victim, "maintenance enable --wait");
+        strike.victim.kill();
+        strike.outlast();
+        strike.victim.start();
+        order(strike.cluster, strike.victim, "maintenance disable --wait");
+    }
+
+    static void rollingRestart(Strike strike) {
+        strike.cluster.nodes().forEach(node -> restartSafely(strike, node));
+    }
+
+    /** The newcomer is killed as soon as it has been given replicas. */
+    static void growAndShrink(Strike strike) {
+        NodeProcess newcomer = strike.cluster.addNode();
+        awaitReplicas(strike, newcomer, true);
+        newcomer.restart();
+        strike.outlast();
+        order(strike.cluster, newcomer, "decommission");
+        ProcessFaults.stopCleanly(strike, newcomer);
+        await(newcomer + " is forgotten", () -> rowOf(strike, newcomer).isMissingNode());
+        strike.cluster.removeLastNode();
+    }
+
+    /** The controller that began the moves is killed, and the drained node's disk is then thrown away. */
+    static void decommission(Strike strike) {
+        order(strike.cluster, strike.victim, "decommission --no-wait");
+        strike.sleepBetween(500, 1500);
+        NodeProcess controller = strike.cluster.controllerLeader();
+        controller.kill();
+        controller.start();
+        strike.cluster.nodes().stream().filter(node -> node != strike.victim).forEach(NodeProcess::awaitReady);
+        order(strike.cluster, strike.victim, "decommission");
+        ProcessFaults.stopCleanly(strike, strike.victim);
+        Directories.delete(strike.victim.data());
+        strike.outlast();
+        enlistAgain(strike);
+    }
+
+    /** Unless the run sets a grace period of its own, the operator doesn't wait for the default ten minutes. */
+    static void goneForGood(Strike strike) {
+        strike.victim.kill();
+        Directories.delete(strike.victim.data());
+        if (!strike.cluster.sets("rebuild.grace.seconds")) {
+            order(strike.cluster, strike.victim, "decommission --no-wait");
+        }
+        awaitReplicas(strike, strike.victim, false);
+        strike.outlast();
+        enlistAgain(strike);
+    }
+
+    /** To an empty disk at a new address, and then to another at the old one, where the clients expect a node. */
+    static void replaceController(Strike strike) {
+        NodeProcess controller =
+                strike.cluster.controllerNodes().contains(strike.victim) ? strike.victim : strike.cluster.node(1);
+        for (int port : new int[] {strike.cluster.sparePort(), controller.port()}) {
+            controller.kill();
+            Directories.delete(controller.data());
+            controller.moveTo(port);
+            controller.start();
+            strike.cluster.controllerNodes().stream()
+                    .filter(node -> node != controller)
+                    .forEach(node -> restartSafely(strike, node));
+            controller.awaitReady();
+        }
+    }
+
+    private static void restartSafely(Strike strike, NodeProcess node) {
+        order(strike.cluster, node, "safe-to-stop --wait");
+        ProcessFaults.stopCleanly(strike, node);
+        node.restart();
+    }
+
+    private static void enlistAgain(Strike strike) {
+        strike.victim.start();
+        await(strike.victim + " is back on duty", () -> quire(strike.cluster, strike.victim, "maintenance disable")
+                .exitCode()
+                == 0);
+        awaitReplicas(strike, strike.victim, true);
+    }
+
+    private static void awaitReplicas(Strike strike, NodeProcess node, boolean some) {
+        await(
+                node + (some ? " holds replicas" : "'s replicas have been rebuilt"),
+                () -> rowOf(strike, node).path("holds").asInt() > 0 == some);
+    }
+
+    private static JsonNode rowOf(Strike strike, NodeProcess node) throws IOException {
+        JsonNode nodes =
+                JSON.readTree(strike.partner.get("/api/cluster").body()).required("nodes");
+        return StreamSupport.stream(nodes.spliterator(), false)
+                .filter(row -> row.path("id").asInt() == node.id())
+                .findFirst()
+                .orElse(JSON.missingNode());
+    }
+
+    private static void await(String what, Callable<Boolean> condition) {
+        Await.until(what, Duration.ofSeconds(LIMIT_SECONDS), condition);
+    }
+
+    private static void order(TestCluster cluster, NodeProcess node, String command) {
+        quire(cluster, node, command).checked();
+    }
+
+    private static Processes.Result quire(TestCluster cluster, NodeProcess node, String command) {
+        return cluster.quire("%s %d --timeout %d".formatted(command, node.id(), LIMIT_SECONDS).split(" "));
+    }
+}
