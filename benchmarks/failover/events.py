@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .bystander import Bystander, journals_of_topic
 from .cluster import finish, until
 
 
@@ -86,13 +87,15 @@ def restart(cluster, load, victim):
 
 
 def kill(cluster, load, options, controller=False):
+    journals = journals_of_topic(cluster)
     for before, victim in victims(cluster, options, controller):
         witness = 1 if victim != 1 else 2
+        bystander = Bystander(cluster, journals, before, victim)
         began = time.monotonic()
         cluster.signal(victim, signal.SIGKILL)
         await_commits(cluster, before, victim)
         load.await_caught_up(not_before=began + 1.5)
-        figures = {"node": victim, "stall, ms": load.stall_ms(began)}
+        figures = {"node": victim, "stall, ms": load.stall_ms(began)} | bystander.stop()
         down = cluster.survey(witness)
         figures |= restart(cluster, load, victim)
         after = cluster.survey(witness)

@@ -1,9 +1,9 @@
 package quire.bench;
 
-import java.util.function.BooleanSupplier;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 import quire.bench.load.Generator;

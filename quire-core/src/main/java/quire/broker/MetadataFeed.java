@@ -1,22 +1,22 @@
 package quire.broker;
 
-import quire.controller.ControlMessage.Offer;
-import quire.controller.ControlMessage.Outset;
-import quire.controller.ControlMessage.FirstPull;
-import quire.model.CatalogImage;
-import quire.model.Topic;
-import java.util.Optional;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import quire.controller.ControlMessage.Backlog;
+import quire.controller.ControlMessage.FirstPull;
 import quire.controller.ControlMessage.Hello;
 import quire.controller.ControlMessage.Knock;
+import quire.controller.ControlMessage.Offer;
+import quire.controller.ControlMessage.Outset;
 import quire.controller.ControlMessage.Pull;
+import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.NodeInfo;
 import quire.model.Ticks;
+import quire.model.Topic;
 
 /** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
 final class MetadataFeed {

@@ -1,12 +1,12 @@
 package quire.controller;
 
-import quire.model.CatalogImage;
 import java.util.List;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.CatalogImage;
 import quire.model.JournalRequest;
 import quire.model.MalformedException;
 import quire.model.Message;
@@ -103,7 +103,8 @@ public sealed interface ControlMessage extends Message {
             case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
             case AdminRequest m ->
                 out.int8(FIRST_TAG + 4).int64(m.id()).int64(m.floor()).list(m.commands(), AdminCommand::write);
-            case Offer m -> out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
+            case Offer m ->
+                out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
             case Ping m ->
                 out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()).int64(m.version());
             case Commit m -> out.int8(FIRST_TAG + 7).bytes(m.changeSet());

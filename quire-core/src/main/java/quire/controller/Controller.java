@@ -1,9 +1,5 @@
 package quire.controller;
 
-import quire.controller.ControlMessage.Outset;
-import quire.controller.ControlMessage.FirstPull;
-import quire.model.NodeInfo;
-import quire.model.CatalogImage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -11,13 +7,17 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.ControlMessage.Backlog;
+import quire.controller.ControlMessage.FirstPull;
 import quire.controller.ControlMessage.Hello;
 import quire.controller.ControlMessage.Offer;
+import quire.controller.ControlMessage.Outset;
 import quire.controller.ControlMessage.Pull;
+import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Network;
+import quire.model.NodeInfo;
 
 /**
  * One voter of the controller quorum. Every voter keeps the committed metadata and hands it to nodes that ask, so a node

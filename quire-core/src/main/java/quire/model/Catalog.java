@@ -1,6 +1,5 @@
 package quire.model;
 
-import java.util.stream.Stream;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The large half of the cluster's metadata, which never changes at failover. One thread writes; any may read. */
@@ -133,16 +133,15 @@ public final class Catalog {
     }
 
     void write(ByteWriter out, Collection<Topic> topics) {
-        out.int64(nextTopicNumber)
-                .list(topics, Topic::write)
-                .list(deletedNameHashes, (hash, o) -> o.int32(hash));
+        out.int64(nextTopicNumber).list(topics, Topic::write).list(deletedNameHashes, (hash, o) -> o.int32(hash));
         tenants.write(out);
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
     void advanceTo(ByteReader in, List<Topic> leftOut, ClusterState.Observer observer) {
         long next = in.int64();
-        List<Topic> topics = Stream.concat(in.list(Topic::read).stream(), leftOut.stream()).toList();
+        List<Topic> topics =
+                Stream.concat(in.list(Topic::read).stream(), leftOut.stream()).toList();
         Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
         for (Topic topic : List.copyOf(byNumber.values())) {
             if (!kept.contains(topic.number())) {

@@ -37,7 +37,10 @@ public final class CatalogImage {
         }
 
         public int bytes() {
-            return shelves.stream().mapToInt(shelf -> Integer.BYTES + shelf.length).sum() + fingerprint.length;
+            return shelves.stream()
+                            .mapToInt(shelf -> Integer.BYTES + shelf.length)
+                            .sum()
+                    + fingerprint.length;
         }
 
         public boolean isEmpty() {
@@ -89,8 +92,9 @@ public final class CatalogImage {
     public Difference beyond(List<byte[]> theirs) {
         return new Difference(
                 IntStream.range(0, SHELVES)
-                        .mapToObj(i ->
-                                i < theirs.size() && Arrays.equals(theirs.get(i), digests.get(i)) ? SAME : shelves.get(i))
+                        .mapToObj(i -> i < theirs.size() && Arrays.equals(theirs.get(i), digests.get(i))
+                                ? SAME
+                                : shelves.get(i))
                         .toList(),
                 digest(digests));
     }

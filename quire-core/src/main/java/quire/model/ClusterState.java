@@ -1,7 +1,7 @@
 package quire.model;
 
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
@@ -91,20 +91,23 @@ public final class ClusterState {
     }
 
     public byte[] snapshot() {
-        return snapshot(catalog.topics());
+        return snapshot(catalog.topics(), receipts);
     }
 
-    /** Its size follows the numbers of nodes, journals and tenants. The topics travel as a {@link CatalogImage}. */
+    /**
+     * For a node that is starting, so also without receipts, which only controllers read. Its size follows the numbers of
+     * nodes, journals and tenants. The topics travel as a {@link CatalogImage}.
+     */
     public byte[] snapshotWithoutTopics() {
-        return snapshot(List.of());
+        return snapshot(List.of(), new Receipts());
     }
 
-    private byte[] snapshot(Collection<Topic> topics) {
+    private byte[] snapshot(Collection<Topic> topics, Receipts included) {
         ByteWriter out =
                 new ByteWriter().int8(FORMAT).int64(version).int64(clusterId).int64(nextProducerId);
         out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
         catalog.write(out, topics);
-        receipts.write(out);
+        included.write(out);
         return out.toArray();
     }
 

@@ -107,7 +107,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     /** Elects this node, which doesn't serve the journal until {@link #setLeader} says so. */
     public void elect(int journal) {
-        onEngine(() -> apply(new Change.PutJournal(cluster.topology().journal(journal).withLeader(NODE))));
+        onEngine(() ->
+                apply(new Change.PutJournal(cluster.topology().journal(journal).withLeader(NODE))));
     }
 
     public void setStanding(Standing newStanding) {

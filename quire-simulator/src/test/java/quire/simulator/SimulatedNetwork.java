@@ -97,7 +97,7 @@ public final class SimulatedNetwork {
         return hold(envelope -> envelope.to() == node.id()
                 && (envelope.message() instanceof ControlMessage.Commit
                         || envelope.message() instanceof ControlMessage.Backlog
- || envelope.message() instanceof ControlMessage.Outset));
+                        || envelope.message() instanceof ControlMessage.Outset));
     }
 
     public Hold hold(Predicate<Envelope> which) {

@@ -293,7 +293,8 @@ public final class TestCluster
         String list = controllerNodes().stream()
                 .map(node -> node.id() + "@" + node.address())
                 .collect(Collectors.joining(","));
-        return Stream.concat(Stream.of("--controllers", list), settings.stream()).toList();
+        return Stream.concat(Stream.of("--controllers", list), settings.stream())
+                .toList();
     }
 
     private Placement onLoopback(int id) {

@@ -1,6 +1,5 @@
 package quire.kafka.produce;
 
-import quire.model.Topic;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +27,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Exchange;
 import quire.model.NodeInfo;
+import quire.model.Topic;
 
 /**
  * One Produce request: validate, locate, append, answer.

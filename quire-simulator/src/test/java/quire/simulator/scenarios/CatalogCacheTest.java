@@ -15,7 +15,8 @@ import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 
 class CatalogCacheTest {
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(4).journalsPerNode(2).start();
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(4).journalsPerNode(2).start();
     private final SimulatedNode node = cluster.node(3);
 
     @Test
@@ -69,7 +70,8 @@ class CatalogCacheTest {
     /** As after the controllers have lost their latest commits, and made others with the same versions. */
     @Test
     void anImageFromAnotherHistoryIsNotBelieved() {
-        SimulatedCluster other = SimulatedCluster.withNodes(4).journalsPerNode(2).start();
+        SimulatedCluster other =
+                SimulatedCluster.withNodes(4).journalsPerNode(2).start();
         createTopics(other, "lost", 20);
         createTopics(cluster, "kept", 10);
         node.saveCatalog(other.node(3).savedCatalog());
@@ -91,7 +93,8 @@ class CatalogCacheTest {
         cluster.runUntil(() -> restarted.broker().standing() == Standing.SERVING, ofSeconds(10));
         long bytes = restarted.broker().status().counters().metadataBytes();
         cluster.runFor(ofSeconds(5));
-        assertThat(cluster.nodes()).allSatisfy(other -> assertThat(topicsOf(other)).isEqualTo(topicsOf(restarted)));
+        assertThat(cluster.nodes())
+                .allSatisfy(other -> assertThat(topicsOf(other)).isEqualTo(topicsOf(restarted)));
         return bytes;
     }
 

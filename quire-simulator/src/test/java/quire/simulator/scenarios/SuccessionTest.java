@@ -22,7 +22,9 @@ class SuccessionTest {
         cluster.runUntil(() -> witness.broker().controllerId() != old.id(), ofSeconds(5));
         cluster.runFor(ofMillis(1000));
 
-        assertThat(cluster.topology().node(old.id())).extracting(NodeInfo::isRunning).isEqualTo(false);
+        assertThat(cluster.topology().node(old.id()))
+                .extracting(NodeInfo::isRunning)
+                .isEqualTo(false);
     }
 
     @Test

@@ -48,7 +48,6 @@ enum FaultKind {
     OLD_DISK_MEETS_LAGGARD(Limit.QUORUM_LOST, Combinations::oldDiskMeetsLaggard),
 
     MAINTENANCE(Limit.SINGLE, Operations::maintenance),
-    ROLLING_RESTART(Limit.SINGLE, Operations::rollingRestart),
     GROW_AND_SHRINK(Limit.SINGLE, Operations::growAndShrink),
     DECOMMISSION(Limit.SINGLE, Operations::decommission),
     GONE_FOR_GOOD(Limit.SINGLE, Operations::goneForGood),
@@ -77,7 +76,9 @@ enum FaultKind {
 
     /** Why this kind can't be run, if it can't. */
     Optional<String> obstacle(Set<Equipment> available, int controllers) {
-        if (Set.of(KILL_ALL_ONE_STAYS_DOWN, DECOMMISSION, GONE_FOR_GOOD, REPLACE_CONTROLLER).contains(this) && controllers < 5) {
+        if (Set.of(KILL_ALL_ONE_STAYS_DOWN, DECOMMISSION, GONE_FOR_GOOD, REPLACE_CONTROLLER)
+                        .contains(this)
+                && controllers < 5) {
             return Optional.of(this + " needs five controllers");
         }
         return needs.stream()

@@ -1,15 +1,15 @@
 package quire.system.faults;
 
-import quire.system.Processes;
-import java.util.concurrent.Callable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.Callable;
 import java.util.stream.StreamSupport;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
+import quire.system.Processes;
 import quire.system.TestCluster;
 
 /** What operators do, by the runbook and the command line, with a crash in the middle where one should be survived. */
@@ -25,10 +25,6 @@ final class Operations {
         strike.outlast();
         strike.victim.start();
         order(strike.cluster, strike.victim, "maintenance disable --wait");
-    }
-
-    static void rollingRestart(Strike strike) {
-        strike.cluster.nodes().forEach(node -> restartSafely(strike, node));
     }
 
     /** The newcomer is killed as soon as it has been given replicas. */
@@ -70,7 +66,10 @@ final class Operations {
         enlistAgain(strike);
     }
 
-    /** To an empty disk at a new address, and then to another at the old one, where the clients expect a node. */
+    /**
+     * By an empty disk at a new address, and then by another at the old one, where the clients expect a node. Each takes a
+     * rolling restart of the other controllers.
+     */
     static void replaceController(Strike strike) {
         NodeProcess controller =
                 strike.cluster.controllerNodes().contains(strike.victim) ? strike.victim : strike.cluster.node(1);
@@ -94,9 +93,11 @@ final class Operations {
 
     private static void enlistAgain(Strike strike) {
         strike.victim.start();
-        await(strike.victim + " is back on duty", () -> quire(strike.cluster, strike.victim, "maintenance disable")
-                .exitCode()
-                == 0);
+        await(
+                strike.victim + " is back on duty",
+                () -> quire(strike.cluster, strike.victim, "maintenance disable")
+                                .exitCode()
+                        == 0);
         awaitReplicas(strike, strike.victim, true);
     }
 
@@ -124,6 +125,8 @@ final class Operations {
     }
 
     private static Processes.Result quire(TestCluster cluster, NodeProcess node, String command) {
-        return cluster.quire("%s %d --timeout %d".formatted(command, node.id(), LIMIT_SECONDS).split(" "));
+        return cluster.quire("%s %d --timeout %d"
+                .formatted(command, node.id(), LIMIT_SECONDS)
+                .split(" "));
     }
 }

@@ -34,8 +34,7 @@ final class ProcessFaults {
         int exitCode = node.terminate();
         Duration took = Duration.ofNanos(System.nanoTime() - began);
         if (exitCode != 0 || took.compareTo(SHUTDOWN_LIMIT) > 0) {
-            strike.mishap(
-                    "on SIGTERM %s exited with %d after %d ms".formatted(node, exitCode, took.toMillis()));
+            strike.mishap("on SIGTERM %s exited with %d after %d ms".formatted(node, exitCode, took.toMillis()));
         }
     }
 

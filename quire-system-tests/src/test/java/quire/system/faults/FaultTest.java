@@ -44,7 +44,7 @@ class FaultTest {
         FULL_DISKS(FULL_DISK),
         POWER_CUTS(POWER_CUT, POWER_CUT_ALL, POWER_CUT_ALL_MID_FLUSH),
         ONE_FLUSHED_COPY(POWER_CUT_ALL_ONE_DISK_LOST),
-        UPKEEP(MAINTENANCE, ROLLING_RESTART, REPLACE_CONTROLLER),
+        UPKEEP(MAINTENANCE, REPLACE_CONTROLLER),
         RESIZING(GROW_AND_SHRINK, DECOMMISSION, GONE_FOR_GOOD);
 
         final List<FaultKind> kinds;
@@ -74,12 +74,6 @@ class FaultTest {
         assertPromisesHold(List.of(SLOW_DISK), "--seed", "2", "--aims", "CONTROLLER", "--faults", "4");
     }
 
-    @Test
-    @Execution(ExecutionMode.CONCURRENT)
-    void aLostNodesReplicasAreRebuiltWithoutAnOperator() throws IOException {
-        assertPromisesHold(List.of(GONE_FOR_GOOD), "--seed", "1", "--set", "rebuild.grace.seconds=5");
-    }
-
     private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {
         Set<Equipment> available = Equipment.available(Sandbox.isPermitted());
         for (FaultKind kind : kinds) {
@@ -92,6 +86,10 @@ class FaultTest {
         String names = kinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--nodes", "" + NODES, "--kinds", names, "--dir", home.toString()));
+
+        if (kinds.contains(GONE_FOR_GOOD)) {
+            arguments.addAll(List.of("--set", "rebuild.grace.seconds=5"));
+        }
 
         int exitCode;
         CLUSTERS.acquireUninterruptibly();

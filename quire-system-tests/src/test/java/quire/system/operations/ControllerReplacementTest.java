@@ -1,11 +1,11 @@
 package quire.system.operations;
 
-import quire.system.Await;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
