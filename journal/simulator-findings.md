@@ -19,6 +19,7 @@ Every one of these stories but that of 8 was seen to fail without its fix.
 | 11 | With racks, a new node got 2 of its 8 replicas: only a journal's fullest node was tried as the source. | The story. | Each overfull replica is tried in turn. | `aNewNodeIsGivenReplicas…` |
 | 12 | A client's trim that found its partition deleted asked to drop everything. Harmless, as nothing was left. | Seed 2697. | It asks for nothing. | `aTrimThatFindsItsPartitionDeleted…` |
 | 13 | **A journal could stop for good with one bad disk.** A power cut undid the commit of a trim, which exposed a hole in what it had trimmed. That replica was elected, but nobody could copy the hole, so nothing could commit the trim again. | Seed 79887, in the first run of 100,000. | A leader passes over unreadable batches that its own log is about to trim. | `damageToWhatWasTrimmed…` |
+| 14 | A partition outlived its topic on a node whose metadata jumped over both its addition and the deletion. | Seeds 14549 and 25188, in the second run of 100,000. | As for 7, by partition. | `aPartitionThatWasAddedAndDeleted…` |
 
 The first 200 seeds also showed nodes crashing at every start on a damaged index file. The store's index rebuild, then being
 written, ended that.
@@ -36,3 +37,7 @@ writes in flight one retry for each replica moved. Neither was measured.
   finished after 60.4 s. Flushes, messages and metadata must still stop within 60 s. Other writes get the sorting's time too.
 - **It compared a restarted node's disk id with its in-sync member's** (seed 49862), but a new journal may name an incarnation
   whose disk was wiped before. It now requires every sound disk to keep its id from one start to the next, member or not.
+
+## Planted bugs
+All nine were caught. Seven of the eight in the core fell to seed 1; not waiting for a joiner took until seed 150. The
+controller that votes with an old disk was caught by `BadDiskTest`.

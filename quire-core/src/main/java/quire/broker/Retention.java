@@ -66,8 +66,8 @@ final class Retention {
     private long dueMillis(Partition partition) {
         long number = Topic.numberOf(partition.id());
         Topic topic = node.cluster().catalog().topic(number);
-        if (topic == null) {
-            // A follower may get a topic's batches before the metadata that tells of the topic.
+        if (topic == null || Topic.indexOf(partition.id()) >= topic.partitionCount()) {
+            // A replica may get a partition's batches before the metadata that tells of the partition.
             return node.cluster().catalog().isDeleted(number) ? 0 : clock.nowMillis() + RECHECK_MILLIS;
         }
         if (partition.isEmpty()) {

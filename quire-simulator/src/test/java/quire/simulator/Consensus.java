@@ -77,6 +77,13 @@ final class Consensus {
         }
     }
 
+    void compact() {
+        for (Voter voter : voters) {
+            voter.stepDown();
+            voter.restore();
+        }
+    }
+
     private void poll() {
         world.after(POLL, this::poll);
         voters.removeIf(voter -> voter.process.hasEnded());
@@ -205,14 +212,18 @@ final class Consensus {
 
         private void catchUp() {
             if (log.size() - applied > 3 && world.chance(0.5)) {
-                byte[] snapshot = committed.snapshot();
-                process.onController(controller -> controller.restore(snapshot));
-                applied = log.size();
+                restore();
             }
             while (applied < log.size()) {
                 byte[] command = log.get(applied++);
                 process.onController(controller -> controller.apply(command));
             }
+        }
+
+        private void restore() {
+            byte[] snapshot = committed.snapshot();
+            process.onController(controller -> controller.restore(snapshot));
+            applied = log.size();
         }
 
         private boolean reaches(Voter other) {

@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
@@ -84,6 +85,12 @@ public final class SimulatedCluster {
         consensus.usurp();
     }
 
+    /** Every controller reloads its state from a snapshot, so a node that is behind must jump ahead too. */
+    public void compactControllers() {
+        consensus.compact();
+        runFor(ofMillis(1));
+    }
+
     /** Cuts it off from the other nodes. Clients still reach it. */
     public void isolate(SimulatedNode node) {
         nodes.stream().filter(other -> other != node).forEach(other -> network.cut(node, other));
@@ -125,7 +132,7 @@ public final class SimulatedCluster {
     }
 
     /** Those of deleted topics too, if they were seen here before. */
-    List<SimulatedPartition> partitions() {
+    public List<SimulatedPartition> partitions() {
         for (Topic topic : consensus.committed().catalog().topics()) {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 if (!partitions.containsKey(topic.partitionId(index))) {

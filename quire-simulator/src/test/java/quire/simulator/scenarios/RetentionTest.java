@@ -96,6 +96,23 @@ class RetentionTest extends OneJournalStory {
     }
 
     @Test
+    void aPartitionThatWasAddedAndDeletedWhileItsLeaderHeardNothingStillGoes() {
+        cluster.createTopic("filler", 5, Map.of());
+        cluster.runFor(ofSeconds(10));
+        var metadata = cluster.network().holdMetadataFor(orders.leader());
+        cluster.administer(new AdminCommand.GrowTopic(orders.topic().number(), 2));
+        var added = cluster.partitions().get(1);
+        assertThat(added.journal()).isEqualTo(orders.journal());
+        added.produce("brief").awaitAcknowledged();
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+
+        cluster.compactControllers();
+        metadata.close();
+
+        cluster.runUntil(() -> orders.leader().statusOf(orders).partitions() == 0, ofSeconds(5));
+    }
+
+    @Test
     void aReplicaWhoseClockRanOnDuringAnOutageExpiresNothingEarly() {
         var logs = keptBy(Topic.RETENTION_MS, 30_000);
         c.kill();
