@@ -6,7 +6,7 @@ import quire.model.Member;
 
 /**
  * @param voters the nodes that are controllers
- * @param windowBytes how much may be appended but uncommitted, over all the journals that the node leads
+ * @param windowBytes the most that may be appended but uncommitted, over all the journals that the node leads
  * @param catchUpBytesPerSecond the most that the node copies from others to catch up
  * @param maxProducers how many (producer, partition) pairs the node's replicas remember between them
  */

@@ -11,11 +11,16 @@ final class Window {
     /** What a batch costs besides its bytes, so that tiny requests aren't free. */
     private static final int BATCH_COST = 1024;
 
-    private final int sizeBytes;
-    private final Map<String, int[]> costByTenant = new HashMap<>();
+    private static final int LEAST_ALLOWANCE = 256 << 10;
 
-    Window(int sizeBytes) {
-        this.sizeBytes = sizeBytes;
+    private final int maxBytes;
+    private final Allowance allowance;
+    private final Map<String, int[]> costByTenant = new HashMap<>();
+    private long totalCost;
+
+    Window(int maxBytes) {
+        this.maxBytes = maxBytes;
+        this.allowance = new Allowance(Math.min(LEAST_ALLOWANCE, maxBytes / 4), maxBytes / 2);
     }
 
     static int costOf(byte[] batch) {
@@ -24,20 +29,42 @@ final class Window {
 
     /** The most that one journal may take, so that a stalled one leaves room for the rest. */
     int journalShare() {
-        return sizeBytes / 2;
+        return maxBytes / 2;
     }
 
-    /** A tenant with nothing in the window always has room for one batch. */
+    /**
+     * A tenant with nothing in the window always has room for one batch. Others may use their allowance while the
+     * window has room, and an equal share of it once it is full.
+     */
     boolean hasRoomFor(String tenant) {
         int[] cost = costByTenant.get(tenant);
-        return cost == null || cost[0] < sizeBytes / costByTenant.size();
+        if (cost == null) {
+            return true;
+        }
+        int size = Math.max(maxBytes / 4, 2 * allowance.bytes());
+        if (cost[0] < allowance.bytes() && (totalCost < size || cost[0] < size / costByTenant.size())) {
+            return true;
+        }
+        allowance.onHeldBack();
+        return false;
     }
 
     void take(String tenant, int cost) {
         costByTenant.computeIfAbsent(tenant, _ -> new int[1])[0] += cost;
+        totalCost += cost;
     }
 
     void release(String tenant, int cost) {
         costByTenant.computeIfPresent(tenant, (_, held) -> (held[0] -= cost) == 0 ? null : held);
+        totalCost -= cost;
+    }
+
+    /** @param delayNanos how long a batch took from its admission to its commit */
+    void onCommit(long delayNanos) {
+        allowance.onCommit(delayNanos);
+    }
+
+    void tick() {
+        allowance.tick();
     }
 }

@@ -12,7 +12,7 @@ import quire.storage.Replica;
 /** One leadership's writes: waiting their turn, then appended and waiting for their commit. */
 final class WritePath {
     /** Answered once the log is committed up to {@code end}. */
-    private record Appended(Write write, long end, long baseOffset) {}
+    private record Appended(Write write, long end, long baseOffset, long admittedNanos) {}
 
     private final int epoch;
     private final JournalLeader leader;
@@ -126,7 +126,7 @@ final class WritePath {
         node.window().take(write.topic().tenant(), write.cost());
         appendedCost += write.cost();
         totalCost += write.cost();
-        appended.add(new Appended(write, replica.end(), baseOffset));
+        appended.add(new Appended(write, replica.end(), baseOffset, node.host().elapsedNanos()));
     }
 
     void onApplied(Entry entry, Payload.Batch batch) {
@@ -140,6 +140,7 @@ final class WritePath {
         long nowNanos = node.host().elapsedNanos();
         while (!appended.isEmpty() && appended.getFirst().end() <= replica.committedEnd()) {
             Appended done = release();
+            node.window().onCommit(nowNanos - done.admittedNanos());
             node.telemetry().acknowledged(done.write(), nowNanos);
             done.write()
                     .done()

@@ -97,10 +97,10 @@ public final class Settings {
     public static final Setting<Integer> WINDOW_BYTES = define(
             Setting.integer(
                     "window.bytes",
-                    4 << 20,
+                    16 << 20,
                     64 << 10,
                     64 << 20,
-                    "How much this node may have appended but not yet committed. A quiet tenant's write waits behind this much at most; raise it where nodes are far apart."));
+                    "The most that this node may have appended but not yet committed, and twice the most for one tenant. It uses less where more would only delay commits. Raise it where nodes are far apart."));
 
     public static final Setting<Long> DISK_MAX_BYTES = define(
             Setting.number(
