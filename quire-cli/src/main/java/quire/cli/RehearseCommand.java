@@ -2,17 +2,28 @@ package quire.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 import quire.model.Address;
+import quire.model.Entry;
+import quire.model.Payload;
 import quire.node.Node;
 import quire.node.NodeConfig;
 import quire.node.Settings;
+import quire.storage.FileDisk;
+import quire.storage.LogStore;
+import quire.storage.Replica;
+import quire.storage.Store;
+import quire.storage.StoreConfig;
+import quire.storage.StoreThreads;
 
 /**
  * Does, all in one JVM, what nodes and commands usually do first. {@code bin/build} has the JVM archive the classes that
@@ -48,6 +59,33 @@ final class RehearseCommand implements Callable<Integer> {
         try (var stoppers = Executors.newCachedThreadPool()) {
             nodes.forEach(node -> stoppers.execute(node::stop));
         }
+        recover(layout.data(1));
         return played ? 0 : CommandFailure.FAILED;
+    }
+
+    /** Twice, so that the second time there are partitions in the checkpoint, and batches and trims to replay. */
+    private static void recover(Path data) throws IOException {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        var threads = new StoreThreads(tasks::add, tasks::add, tasks::add);
+        for (int i = 0; i < 2; i++) {
+            Store store = LogStore.open(
+                    FileDisk.at(data.resolve("store")), StoreConfig.sizedFor(1, 0), threads, new SplittableRandom());
+            for (int journal : store.journals()) {
+                Replica replica = store.replica(journal);
+                for (int trim = 0; trim < 2; trim++) {
+                    replica.commit(replica.end());
+                    var nothing = new Payload.Trims(List.of(new Payload.Trim(0, 0, 0, 0)));
+                    replica.append(new Entry(
+                            replica.end(),
+                            replica.state().epoch(),
+                            replica.state().timeMillis(),
+                            nothing));
+                }
+            }
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+            store.close();
+        }
     }
 }

@@ -55,7 +55,7 @@ final class CopySource {
                 }
                 continue;
             }
-            long from = Math.max(range.from(), partition.startOffset());
+            long from = Math.max(range.from(), replica.startOffset(partition.id()));
             if (budget > 0 && from < range.to()) {
                 List<CommittedBatch> read =
                         readOrNothing(replica, new OffsetRange(range.partitionId(), from, range.to()), budget);

@@ -50,7 +50,7 @@ final class HostedJournal {
         this.repairs = new RangePuller(this, node);
     }
 
-    private long lastStampMillis() {
+    long lastStampMillis() {
         return replica.end() > replica.committedEnd()
                 ? replica.entry(replica.end() - 1).timeMillis()
                 : replica.state().timeMillis();

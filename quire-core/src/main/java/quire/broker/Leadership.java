@@ -8,6 +8,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.CommittedBatch;
 import quire.model.Entry;
 import quire.model.JournalRow;
@@ -23,6 +25,8 @@ import quire.storage.Replica;
 
 /** This node's time as one journal's leader, from its election to the end of that epoch. */
 final class Leadership implements LedJournal {
+    private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
+
     /** Longer than it takes to drop a stalled follower, and shorter than the timeouts that we advise for clients. */
     private static final int STUCK_TICKS = Ticks.ofMillis(2300);
 
@@ -40,6 +44,7 @@ final class Leadership implements LedJournal {
     private final JournalLeader leader;
     private final WritePath writes;
     private final long electedNanos;
+    private final long quietMillisAtElection;
     private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> confirmations = new ArrayDeque<>();
     private boolean serving;
@@ -57,6 +62,7 @@ final class Leadership implements LedJournal {
         this.replica = journal.replica();
         this.epoch = journal.row().epoch();
         this.electedNanos = node.host().elapsedNanos();
+        this.quietMillisAtElection = clock.nowMillis() - journal.lastStampMillis();
         this.leader = new JournalLeader(journal.row(), node.cluster().topology(), replica, clock, node);
         this.writes = new WritePath(leader, journal, node);
     }
@@ -107,11 +113,23 @@ final class Leadership implements LedJournal {
         }
     }
 
+    private void noteTakeover() {
+        long nanos = node.host().elapsedNanos() - electedNanos;
+        node.telemetry().tookOver(nanos);
+        if (epoch > 1) {
+            LOG.info(
+                    "Took over journal {} in {} ms, {} ms after its last entry",
+                    journal.id(),
+                    nanos / 1_000_000,
+                    quietMillisAtElection + nanos / 1_000_000);
+        }
+    }
+
     /** Acts on whatever has happened since the last call: answers what is done, admits what fits, sends the news. */
     void settle() {
         if (!serving && leader.isEstablished()) {
             serving = true;
-            node.telemetry().tookOver(node.host().elapsedNanos() - electedNanos);
+            noteTakeover();
             node.publish(journal.id(), this);
         }
         if (replica.committedEnd() + leader.confirmedRound() != progressMark) {

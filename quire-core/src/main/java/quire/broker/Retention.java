@@ -108,7 +108,13 @@ final class Retention {
             if (!deleted.isEmpty()) {
                 acting.appendControl(new Payload.DeletePartitions(deleted));
             }
-            trim(cuts, acting);
+            if (replica.earlyTrims().isEmpty()) {
+                trim(cuts, acting);
+            } else {
+                // Only after accepted loss: the entries that trimmed these are gone, but so are the batches.
+                trimming = true;
+                acting.appendControl(new Payload.Trims(replica.earlyTrims())).thenRun(() -> trimming = false);
+            }
             expireProducers(acting, now);
         }
     }

@@ -44,6 +44,13 @@ public final class ByteReader {
         return value;
     }
 
+    /** Like {@link #bytes}, without the copy. */
+    public ByteBuffer view() {
+        int length = count();
+        buffer.position(buffer.position() + length);
+        return buffer.slice(buffer.position() - length, length);
+    }
+
     public String string() {
         return new String(bytes(), StandardCharsets.UTF_8);
     }

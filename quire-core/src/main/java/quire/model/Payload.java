@@ -28,6 +28,18 @@ public sealed interface Payload {
         public Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis) {
             this(partitionId, startOffset, bytesBefore, oldestMillis, 0);
         }
+
+        public void write(ByteWriter out) {
+            out.int64(partitionId)
+                    .int64(startOffset)
+                    .int64(bytesBefore)
+                    .int64(oldestMillis)
+                    .int64(bytesJudged);
+        }
+
+        public static Trim read(ByteReader in) {
+            return new Trim(in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+        }
     }
 
     /** Roughly the encoded size, for windows and budgets. */
@@ -47,15 +59,7 @@ public sealed interface Payload {
             case Batch(long partitionId, byte[] bytes) ->
                 out.int8(0).int64(partitionId).bytes(bytes);
             case EpochStart _ -> out.int8(1);
-            case Trims(var trims) ->
-                out.int8(2)
-                        .list(
-                                trims,
-                                (trim, o) -> o.int64(trim.partitionId())
-                                        .int64(trim.startOffset())
-                                        .int64(trim.bytesBefore())
-                                        .int64(trim.oldestMillis())
-                                        .int64(trim.bytesJudged()));
+            case Trims(var trims) -> out.int8(2).list(trims, Trim::write);
             case DeletePartitions(var ids) -> out.int8(3).list(ids, (id, o) -> o.int64(id));
             case ExpireProducers(long beforePosition) -> out.int8(4).int64(beforePosition);
         }
@@ -66,7 +70,7 @@ public sealed interface Payload {
         return switch (tag) {
             case 0 -> new Batch(in.int64(), Batches.read(in));
             case 1 -> new EpochStart();
-            case 2 -> new Trims(in.list(i -> new Trim(i.int64(), i.int64(), i.int64(), i.int64(), i.int64())));
+            case 2 -> new Trims(in.list(Trim::read));
             case 3 -> new DeletePartitions(in.list(ByteReader::int64));
             case 4 -> new ExpireProducers(in.int64());
             default -> throw new MalformedException("unknown kind of journal entry " + tag);

@@ -1,6 +1,7 @@
 package quire.partition;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -111,6 +112,25 @@ public final class JournalState {
                 .toList();
     }
 
+    /** What a later state of the same journal has trimmed or deleted, of all that this one retains. */
+    public List<Payload.Trim> trimsToward(JournalState later) {
+        List<Payload.Trim> trims = new ArrayList<>();
+        for (Partition held : later.position > position ? partitions.values() : List.<Partition>of()) {
+            Partition then = later.partition(held.id());
+            Payload.Trim trim = then == null || then.startOffset() >= held.nextOffset()
+                    ? new Payload.Trim(held.id(), held.nextOffset(), held.bytesEver(), held.oldestMillis())
+                    : new Payload.Trim(
+                            held.id(),
+                            then.startOffset(),
+                            then.bytesEver() - then.retainedBytes(),
+                            then.oldestMillis());
+            if (trim.startOffset() > held.startOffset()) {
+                trims.add(trim);
+            }
+        }
+        return trims;
+    }
+
     /** The whole state, for {@link #decode}. */
     public byte[] encode() {
         return encode(partitions.values(), List.of(), 0);
@@ -146,12 +166,12 @@ public final class JournalState {
 
     public static JournalState decode(byte[] encoded) {
         JournalState state = new JournalState();
-        state.applyChanges(encoded);
+        state.applyChanges(ByteBuffer.wrap(encoded));
         return state;
     }
 
     /** For loading a checkpoint, before anyone else holds this state's partitions. */
-    public void applyChanges(byte[] changes) {
+    public void applyChanges(ByteBuffer changes) {
         ByteReader in = new ByteReader(changes);
         position = in.int64();
         epoch = in.int32();

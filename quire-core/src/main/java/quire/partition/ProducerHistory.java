@@ -1,6 +1,5 @@
 package quire.partition;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
@@ -77,7 +76,9 @@ record ProducerHistory(short epoch, long position, long timeMillis, long[] batch
             throw new MalformedException("a producer can't have " + count + " remembered batches");
         }
         long[] batches = new long[2 * count];
-        Arrays.setAll(batches, _ -> in.int64());
+        for (int i = 0; i < batches.length; i++) {
+            batches[i] = in.int64();
+        }
         return new ProducerHistory(epoch, position, timeMillis, batches);
     }
 }

@@ -1,15 +1,16 @@
 package quire.storage;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.Payload;
 import quire.partition.JournalState;
 
 /**
@@ -17,6 +18,8 @@ import quire.partition.JournalState;
  * changed, in the replicas' states and in the list of data files, so their cost follows the traffic.
  *
  * @param sequence counts checkpoints
+ * @param files the data files that are new, or may have grown, since the previous checkpoint in the same file
+ * @param removedFiles those that have gone since then
  */
 record Checkpoint(
         Identity identity,
@@ -26,6 +29,7 @@ record Checkpoint(
         long nextSortedAddress,
         Doubts.Level doubts,
         List<FileImage> files,
+        List<FileImage> removedFiles,
         List<Run> runs,
         List<ReplicaImage> replicas) {
 
@@ -55,29 +59,34 @@ record Checkpoint(
             int key,
             int journal,
             boolean startsWhole,
-            List<byte[]> states,
+            List<ByteBuffer> states,
             List<JournalTail.Extent> uncommitted,
             List<Integer> installedTransfers,
-            List<Holdings.Truncation> truncations) {
+            List<Holdings.Truncation> truncations,
+            List<Payload.Trim> earlyTrims) {
 
         Holdings toHoldings() {
             JournalState state = new JournalState();
-            states.forEach(state::applyChanges);
-            return new Holdings(key, journal, state, installedTransfers, truncations);
+            states.forEach(changes -> state.applyChanges(changes.duplicate()));
+            Holdings holdings = new Holdings(key, journal, state, installedTransfers, truncations);
+            holdings.trimEarly(earlyTrims);
+            return holdings;
         }
 
         void write(ByteWriter out) {
-            out.int32(key).int32(journal).bool(startsWhole).list(states, (state, o) -> o.bytes(state));
+            out.int32(key).int32(journal).bool(startsWhole).list(states, (state, o) -> o.bytes(state.array()));
             out.list(uncommitted, (extent, o) -> o.int64(extent.address()).int32(extent.length()));
             out.list(installedTransfers, (transfer, o) -> o.int32(transfer));
             out.list(truncations, Holdings.Truncation::write);
+            out.list(earlyTrims, Payload.Trim::write);
         }
 
-        static ReplicaImage read(ByteReader in, Map<Integer, List<byte[]>> earlierStates) {
+        static ReplicaImage read(ByteReader in, Map<Integer, List<ByteBuffer>> earlierStates) {
             int key = in.int32();
             int journal = in.int32();
-            List<byte[]> states = new ArrayList<>(in.bool() ? List.of() : earlierStates.getOrDefault(key, List.of()));
-            states.addAll(in.list(ByteReader::bytes));
+            List<ByteBuffer> states =
+                    new ArrayList<>(in.bool() ? List.of() : earlierStates.getOrDefault(key, List.of()));
+            states.addAll(in.list(ByteReader::view));
             return new ReplicaImage(
                     key,
                     journal,
@@ -85,42 +94,56 @@ record Checkpoint(
                     states,
                     in.list(i -> new JournalTail.Extent(i.int64(), i.int32())),
                     in.list(ByteReader::int32),
-                    in.list(Holdings.Truncation::read));
+                    in.list(Holdings.Truncation::read),
+                    in.list(Payload.Trim::read));
         }
     }
 
-    /** @param earlierFiles those of the previous checkpoint in the same file */
-    byte[] encode(List<FileImage> earlierFiles) {
-        Set<FileImage> before = Set.copyOf(earlierFiles);
-        Set<FileImage> now = Set.copyOf(files);
+    byte[] encode() {
         ByteWriter out = new ByteWriter(4096).bytes(identity.encode());
         out.int64(sequence)
                 .int64(diskId)
                 .int64(logAddress)
                 .int64(nextSortedAddress)
                 .constant(doubts);
-        out.list(earlierFiles.stream().filter(file -> !now.contains(file)).toList(), FileImage::write);
-        out.list(files.stream().filter(file -> !before.contains(file)).toList(), FileImage::write);
+        out.list(removedFiles, FileImage::write).list(files, FileImage::write);
         out.list(runs, (run, o) -> o.string(run.name()).int64(run.length()));
         return out.list(replicas, ReplicaImage::write).toArray();
     }
 
-    /** The result is whole: it includes what the previous one said. */
-    static Checkpoint decode(ByteReader in, @Nullable Checkpoint previous) throws IOException {
+    /** The last of one file's checkpoints, made whole by those before it. */
+    static Checkpoint decodeLast(List<ByteBuffer> encoded) throws IOException {
         Map<Long, FileImage> files = new TreeMap<>();
-        Map<Integer, List<byte[]>> states = new HashMap<>();
-        if (previous != null) {
-            previous.files.forEach(file -> files.put(file.address, file));
-            previous.replicas.forEach(replica -> states.put(replica.key, replica.states));
+        Map<Integer, List<ByteBuffer>> states = new HashMap<>();
+        Checkpoint last = null;
+        for (ByteBuffer bytes : encoded) {
+            last = decode(new ByteReader(bytes), states);
+            last.removedFiles.forEach(file -> files.remove(file.address));
+            last.files.forEach(file -> files.put(file.address, file));
+            last.replicas.forEach(replica -> states.put(replica.key, replica.states));
         }
+        Objects.requireNonNull(last);
+        return new Checkpoint(
+                last.identity,
+                last.sequence,
+                last.diskId,
+                last.logAddress,
+                last.nextSortedAddress,
+                last.doubts,
+                List.copyOf(files.values()),
+                List.of(),
+                last.runs,
+                last.replicas);
+    }
+
+    private static Checkpoint decode(ByteReader in, Map<Integer, List<ByteBuffer>> earlierStates) throws IOException {
         Identity identity = Identity.read(new ByteReader(in.bytes()));
         long sequence = in.int64();
         long diskId = in.int64();
         long logAddress = in.int64();
         long nextSortedAddress = in.int64();
         Doubts.Level doubts = in.constant(Doubts.Level.values());
-        in.list(FileImage::read).forEach(file -> files.remove(file.address));
-        in.list(FileImage::read).forEach(file -> files.put(file.address, file));
+        List<FileImage> removedFiles = in.list(FileImage::read);
         return new Checkpoint(
                 identity,
                 sequence,
@@ -128,8 +151,9 @@ record Checkpoint(
                 logAddress,
                 nextSortedAddress,
                 doubts,
-                List.copyOf(files.values()),
+                in.list(FileImage::read),
+                removedFiles,
                 in.list(i -> new Run(i.string(), i.int64())),
-                in.list(i -> ReplicaImage.read(i, states)));
+                in.list(i -> ReplicaImage.read(i, earlierStates)));
     }
 }

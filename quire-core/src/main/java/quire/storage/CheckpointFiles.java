@@ -2,14 +2,13 @@ package quire.storage;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import quire.model.ByteReader;
 
 /**
  * Keeps checkpoints in two identical files, since the log that they summarise is soon deleted. A pair is named after
@@ -26,11 +25,12 @@ final class CheckpointFiles {
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-[ab]\\.checkpoint");
     private static final int FRAME_HEADER_BYTES = 8;
     private static final int MAX_CHECKPOINTS = 256;
+    private static final int COMPARED_BYTES = 256 << 10;
 
     private final Disk disk;
     private final int smallBytes;
     private List<String> names = List.of();
-    private List<Checkpoint.FileImage> lastFiles = List.of();
+
     private long wholeBytes;
     private long length;
     private int count;
@@ -44,16 +44,42 @@ final class CheckpointFiles {
         return NAME.matcher(name).matches();
     }
 
+    /** @param names both, or none if the next checkpoint can't be appended to them */
+    record Newest(Checkpoint checkpoint, List<String> names, long wholeBytes, long length, int count) {}
+
     /** The newest checkpoint that can be read in full from any one file. */
-    static @Nullable Checkpoint readNewest(Disk disk, SortedMap<String, Long> listing) throws IOException {
-        Checkpoint newest = null;
-        for (Map.Entry<String, Long> file : listing.entrySet()) {
-            if (isCheckpoint(file.getKey())) {
-                Checkpoint last = readLast(disk.read(file.getKey(), 0, Math.toIntExact(file.getValue())));
-                newest = last != null && (newest == null || last.sequence() > newest.sequence()) ? last : newest;
-            }
+    static @Nullable Newest readNewest(Disk disk, SortedMap<String, Long> listing) throws IOException {
+        List<String> names =
+                listing.keySet().stream().filter(CheckpointFiles::isCheckpoint).toList();
+        if (names.size() == 2
+                && names.getFirst().regionMatches(0, names.getLast(), 0, 16)
+                && areAlike(disk, names, listing)) {
+            Newest either = read(disk, names.getFirst(), listing);
+            return either != null && either.length == listing.getOrDefault(names.getFirst(), 0L)
+                    ? new Newest(either.checkpoint, names, either.wholeBytes, either.length, either.count)
+                    : either;
+        }
+        Newest newest = null;
+        for (String name : names) {
+            Newest last = read(disk, name, listing);
+            newest = last != null && (newest == null || last.checkpoint.sequence() > newest.checkpoint.sequence())
+                    ? last
+                    : newest;
         }
         return newest;
+    }
+
+    private static boolean areAlike(Disk disk, List<String> pair, SortedMap<String, Long> listing) throws IOException {
+        long length = listing.getOrDefault(pair.getFirst(), 0L);
+        boolean alike = length == listing.getOrDefault(pair.getLast(), 0L);
+        ByteBuffer a = ByteBuffer.allocate((int) Math.min(length, COMPARED_BYTES));
+        ByteBuffer b = ByteBuffer.allocate(a.capacity());
+        for (long position = 0; alike && position < length; position += COMPARED_BYTES) {
+            disk.read(pair.getFirst(), position, a.clear());
+            disk.read(pair.getLast(), position, b.clear());
+            alike = a.flip().equals(b.flip());
+        }
+        return alike;
     }
 
     /** A sequence number that no file's name has. */
@@ -65,12 +91,20 @@ final class CheckpointFiles {
                 .orElse(0);
     }
 
-    private static @Nullable Checkpoint readLast(ByteBuffer frames) throws IOException {
-        Checkpoint last = null;
+    private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing) throws IOException {
+        ByteBuffer frames = disk.read(name, 0, Math.toIntExact(listing.getOrDefault(name, 0L)));
+        List<ByteBuffer> bodies = new ArrayList<>();
         for (ByteBuffer body = nextFrame(frames); body != null; body = nextFrame(frames)) {
-            last = Checkpoint.decode(new ByteReader(body), last);
+            bodies.add(body);
         }
-        return last;
+        return bodies.isEmpty()
+                ? null
+                : new Newest(
+                        Checkpoint.decodeLast(bodies),
+                        List.of(),
+                        bodies.getFirst().capacity(),
+                        frames.position(),
+                        bodies.size());
     }
 
     /** Null, without moving on, if no valid frame follows. */
@@ -92,14 +126,26 @@ final class CheckpointFiles {
         return (int) crc.getValue();
     }
 
+    /** Appends to the pair that an earlier run left. */
+    void goOnFrom(Newest found) {
+        names = found.names;
+        wholeBytes = found.wholeBytes;
+        length = found.length;
+        count = found.count;
+    }
+
+    List<String> names() {
+        return names;
+    }
+
     /** Whether the next checkpoint should start a new pair. */
     boolean wantsWhole() {
-        return names.isEmpty() || count == MAX_CHECKPOINTS || length > 4 * Math.max(wholeBytes, smallBytes);
+        return names.isEmpty() || count >= MAX_CHECKPOINTS || length > 4 * Math.max(wholeBytes, smallBytes);
     }
 
     /** Returns the bytes written. The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
     long write(Checkpoint checkpoint, boolean whole) throws IOException {
-        byte[] body = checkpoint.encode(whole ? List.of() : lastFiles);
+        byte[] body = checkpoint.encode();
         ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length);
         frame.putInt(0).putInt(body.length).put(body).flip().putInt(0, checksum(frame));
         String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
@@ -123,7 +169,7 @@ final class CheckpointFiles {
         }
         length = position + frame.limit();
         count++;
-        lastFiles = checkpoint.files();
+
         return 2L * frame.limit();
     }
 }

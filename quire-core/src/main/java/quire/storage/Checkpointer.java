@@ -1,6 +1,7 @@
 package quire.storage;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,8 +27,14 @@ final class Checkpointer {
     /** Replaying a record costs about as much as replaying this many bytes. */
     private static final int RECORD_WEIGHT_BYTES = 512;
 
+    /** @param files all if it is whole, or else those that the last checkpoint lacks or may have too short */
     private record Shelf(
-            List<DataFile> files, List<Run> runs, List<String> trash, Doubts.Level doubts, boolean whole) {}
+            List<DataFile> files,
+            List<DataFile> removed,
+            List<Run> runs,
+            List<String> trash,
+            Doubts.Level doubts,
+            boolean whole) {}
 
     private record Draft(Shelf shelf, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work) {}
 
@@ -42,6 +49,10 @@ final class Checkpointer {
     private record Seen(JournalState state, long position) {}
 
     private long nextSequence;
+
+    /** Segments before this one were complete at the last checkpoint. */
+    private long growingSegmentAddress;
+
     private boolean running;
     private @Nullable Draft awaitingFlush;
     private @Nullable Draft awaitingSpace;
@@ -49,13 +60,38 @@ final class Checkpointer {
     private long cleanAtMillis;
 
     /** @param replicas a live view */
-    Checkpointer(StoreParts parts, LogWriter log, Collection<StoredReplica> replicas, long diskId, long nextSequence) {
+    Checkpointer(StoreParts parts, LogWriter log, Collection<StoredReplica> replicas, long diskId) {
         this.parts = parts;
         this.log = log;
         this.replicas = replicas;
         this.files = new CheckpointFiles(parts.disk(), parts.config());
         this.diskId = diskId;
-        this.nextSequence = nextSequence;
+    }
+
+    /** A whole checkpoint costs as much as all partitions, so after a mere crash the old pair of files goes on. */
+    void goOnFrom(Recovery recovery) {
+        parts.files().takeChanges();
+        CheckpointFiles.Newest sound = recovery.soundCheckpoints();
+        if (sound == null) {
+            nextSequence = CheckpointFiles.unusedSequence(recovery.listing());
+            return;
+        }
+        files.goOnFrom(sound);
+        nextSequence = sound.checkpoint().sequence() + 1;
+        noteSegments(sound.checkpoint().files());
+        recovery.loadedStates().forEach((key, state) -> seen.put(key, new Seen(state, -1)));
+    }
+
+    private void noteSegments(List<Checkpoint.FileImage> named) {
+        for (Checkpoint.FileImage file : named) {
+            if (file.address() < DataFile.FIRST_SORTED_ADDRESS) {
+                growingSegmentAddress = Math.max(growingSegmentAddress, file.address());
+            }
+        }
+    }
+
+    List<String> fileNames() {
+        return files.names();
     }
 
     /** Does all the steps on the calling thread, for a store that is still being opened. */
@@ -138,27 +174,29 @@ final class Checkpointer {
     }
 
     private Shelf shelf() {
+        boolean whole = files.wantsWhole();
+        DataFiles.Changes changes = parts.files().takeChanges();
+        List<DataFile> named = new ArrayList<>(whole ? parts.files().all() : changes.sorted());
+        named.addAll(parts.files().segmentsFrom(growingSegmentAddress));
         return new Shelf(
-                List.copyOf(parts.files().all()),
+                named,
+                whole ? List.of() : changes.removed(),
                 parts.index().runs(),
                 parts.trash().take(),
                 parts.doubts().level(),
-                files.wantsWhole());
+                whole);
     }
 
     private Draft draft(Shelf shelf) {
         TreeMap<Long, DataFile> dataFiles = new TreeMap<>();
         shelf.files.forEach(file -> dataFiles.put(file.address(), file));
-        parts.files().segments().forEach(file -> dataFiles.put(file.address(), file));
+        parts.files().segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
         List<Checkpoint.ReplicaImage> images = new ArrayList<>();
         List<Memtable.Taken> memtables = new ArrayList<>();
         Map<Integer, Seen> nowSeen = new HashMap<>();
         for (StoredReplica replica : replicas) {
             Holdings holdings = replica.tail().holdings();
-            holdings.keepTruncations(range -> {
-                var last = dataFiles.lowerEntry(range.toAddress());
-                return last != null && last.getValue().end() > range.fromAddress();
-            });
+            holdings.keepTruncations(range -> parts.files().heldAnyOf(range.fromAddress(), range.toAddress()));
             images.add(image(replica.tail(), shelf.whole));
             memtables.add(holdings.memtable().take());
             nowSeen.put(holdings.key(), new Seen(holdings.state(), replica.committedEnd()));
@@ -172,8 +210,10 @@ final class Checkpointer {
                 parts.files().nextSortedAddress(),
                 shelf.doubts,
                 dataFiles.values().stream().map(Checkpoint.FileImage::of).toList(),
+                shelf.removed.stream().map(Checkpoint.FileImage::of).toList(),
                 new ArrayList<>(shelf.runs),
                 images);
+        noteSegments(checkpoint.files());
         return new Draft(shelf, checkpoint, memtables, work());
     }
 
@@ -182,17 +222,18 @@ final class Checkpointer {
         JournalState state = holdings.state();
         Seen last = seen.get(holdings.key());
         boolean whole = wholeCheckpoint || last == null || last.state != state;
-        List<byte[]> changes = last != null && last.position == state.position() && last.state == state
+        List<ByteBuffer> changes = last != null && last.position == state.position() && last.state == state
                 ? List.of()
-                : List.of(state.takeChanges());
+                : List.of(ByteBuffer.wrap(state.takeChanges()));
         return new Checkpoint.ReplicaImage(
                 holdings.key(),
                 holdings.journal(),
                 whole,
-                whole ? List.of(state.encode()) : changes,
+                whole ? List.of(ByteBuffer.wrap(state.encode())) : changes,
                 tail.uncommittedExtents(),
                 holdings.installedTransfers(),
-                holdings.truncations());
+                holdings.truncations(),
+                holdings.earlyTrims());
     }
 
     private void write(Draft draft) throws IOException {

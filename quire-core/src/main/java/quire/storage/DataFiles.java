@@ -1,7 +1,10 @@
 package quire.storage;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +16,13 @@ final class DataFiles {
     private final ConcurrentSkipListMap<Long, DataFile> byAddress = new ConcurrentSkipListMap<>();
     private final AtomicLong version = new AtomicLong();
 
+    private final AtomicLong bytes = new AtomicLong();
+    private final Queue<DataFile> newlySorted = new ConcurrentLinkedQueue<>();
+    private final Queue<DataFile> newlyRemoved = new ConcurrentLinkedQueue<>();
     private volatile long nextSortedAddress;
+
+    /** The sorted files that came and stayed, and the files of either kind that went. */
+    record Changes(List<DataFile> sorted, List<DataFile> removed) {}
 
     DataFiles(long nextSortedAddress) {
         this.nextSortedAddress = nextSortedAddress;
@@ -37,14 +46,43 @@ final class DataFiles {
     }
 
     void add(DataFile file) {
-        byAddress.put(file.address(), file);
+        DataFile replaced = byAddress.put(file.address(), file);
+        bytes.addAndGet(file.length() - (replaced == null ? 0 : replaced.length()));
+        if (file.isSorted()) {
+            newlySorted.add(file);
+        }
+    }
+
+    /** For the segment that is being written. */
+    void extend(DataFile segment, long endAddress) {
+        bytes.addAndGet(endAddress - segment.end());
+        segment.endAt(endAddress);
     }
 
     void remove(DataFile file) {
+        newlyRemoved.add(file);
+        newlySorted.remove(file);
         // Before and after, so that a reader who overlaps with it in any way sees a change.
         version.incrementAndGet();
-        byAddress.remove(file.address());
+        if (byAddress.remove(file.address()) != null) {
+            bytes.addAndGet(-file.length());
+        }
         version.incrementAndGet();
+    }
+
+    /** Since the last call. For the background thread. */
+    Changes takeChanges() {
+        var changes = new Changes(List.copyOf(newlySorted), List.copyOf(newlyRemoved));
+        newlySorted.clear();
+        newlyRemoved.clear();
+        return changes;
+    }
+
+    /** Whether any of these addresses is in a file that is in use, or was at the last {@link #takeChanges}. */
+    boolean heldAnyOf(long fromAddress, long toAddress) {
+        Map.Entry<Long, DataFile> last = byAddress.lowerEntry(toAddress);
+        return last != null && last.getValue().end() > fromAddress
+                || newlyRemoved.stream().anyMatch(file -> file.address() < toAddress && file.end() > fromAddress);
     }
 
     @Nullable
@@ -59,11 +97,15 @@ final class DataFiles {
     }
 
     /** A live view, oldest first. */
-    Collection<DataFile> segments() {
-        return byAddress.headMap(DataFile.FIRST_SORTED_ADDRESS).values();
+    Collection<DataFile> segmentsFrom(long address) {
+        return byAddress.subMap(address, DataFile.FIRST_SORTED_ADDRESS).values();
+    }
+
+    int count() {
+        return byAddress.size();
     }
 
     long bytes() {
-        return all().stream().mapToLong(DataFile::length).sum();
+        return bytes.get();
     }
 }

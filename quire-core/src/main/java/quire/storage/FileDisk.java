@@ -13,6 +13,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -68,9 +69,12 @@ public final class FileDisk implements Disk {
     @Override
     public SortedMap<String, Long> list() throws IOException {
         SortedMap<String, Long> lengths = new TreeMap<>();
-        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, Files::isRegularFile)) {
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
             for (Path path : paths) {
-                lengths.put(path.getFileName().toString(), Files.size(path));
+                BasicFileAttributes file = Files.readAttributes(path, BasicFileAttributes.class);
+                if (file.isRegularFile()) {
+                    lengths.put(path.getFileName().toString(), file.size());
+                }
             }
         }
         lengths.remove(LOCK);

@@ -36,6 +36,7 @@ final class Holdings {
     private final Memtable memtable;
     private volatile Standing standing;
     private volatile List<Truncation> truncations;
+    private volatile EarlyTrims earlyTrims = EarlyTrims.NONE;
     private volatile boolean dropped;
     private long retainedBytes;
     private long transferBytes;
@@ -70,8 +71,25 @@ final class Holdings {
         return standing.state;
     }
 
+    /** Where the batches that it still holds begin. */
+    long startOffset(long partitionId) {
+        // In this order, because an early trim is forgotten only after the state has it.
+        long early = earlyTrims.startOffset(partitionId);
+        return Math.max(early, state().startOffset(partitionId));
+    }
+
+    List<Payload.Trim> earlyTrims() {
+        return earlyTrims.list();
+    }
+
+    void trimEarly(List<Payload.Trim> trims) {
+        earlyTrims = earlyTrims.with(trims, state());
+        deaths++;
+    }
+
     /** Whether the batch is committed and untrimmed, or is waiting for an install. */
     boolean retains(IndexEntry entry) {
+        long earlyStart = earlyTrims.startOffset(entry.partitionId());
         Standing now = standing;
         if (entry.isFromTransfer() && !now.installedTransfers.contains(entry.origin())) {
             return entry.origin() == now.openTransfer;
@@ -79,7 +97,7 @@ final class Holdings {
         Partition partition = now.state.partition(entry.partitionId());
         // The truncations come last: an entry is truncated before its replacement commits.
         return partition != null
-                && entry.endOffset() > partition.startOffset()
+                && entry.endOffset() > Math.max(earlyStart, partition.startOffset())
                 && entry.endOffset() <= partition.nextOffset()
                 && !wasTruncated(entry);
     }
@@ -97,7 +115,7 @@ final class Holdings {
 
     /** The size of all the batches that it retains, for the engine thread. */
     long retainedBytes() {
-        return retainedBytes + transferBytes;
+        return retainedBytes - earlyTrims.bytes() + transferBytes;
     }
 
     /** Rises whenever some stop being retained. */
@@ -124,7 +142,7 @@ final class Holdings {
         retainedBytes -= retainedBytes(distinct);
         state().apply(entry);
         retainedBytes += retainedBytes(distinct);
-        deaths++;
+        trimEarly(List.of());
     }
 
     private long retainedBytes(Set<Long> partitionIds) {
@@ -181,7 +199,7 @@ final class Holdings {
         standing = new Standing(state, NO_TRANSFER, installed);
         retainedBytes = retainedBytes(state);
         transferBytes = 0;
-        deaths++;
+        trimEarly(List.of());
     }
 
     boolean isDropped() {

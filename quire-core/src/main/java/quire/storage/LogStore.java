@@ -48,7 +48,7 @@ public final class LogStore implements Store {
             LogStore store =
                     new LogStore(new Reserve(disk, config, recovery.listing()), config, threads, random, recovery);
             store.checkpointer.checkpointNow();
-            recovery.tidy(store.parts.index().runs());
+            recovery.tidy(store.parts.index().runs(), store.checkpointer.fileNames());
             store.housekeeper.gauge().measure(recovery.freshAddress());
             store.recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
             LOG.info(
@@ -84,10 +84,11 @@ public final class LogStore implements Store {
                 doubts);
         diskId = last.diskId() != 0 && recovery.losses().isEmpty() ? last.diskId() : random.nextLong(1, Long.MAX_VALUE);
         log = new LogWriter(parts, recovery.identity(), random, this::noteFlush);
-        checkpointer = new Checkpointer(parts, log, replicas.values(), diskId, recovery.nextSequence());
+        checkpointer = new Checkpointer(parts, log, replicas.values(), diskId);
         // The background thread has a generator of its own, since they need not be safe to share.
         housekeeper = new Housekeeper(parts, log, disk, recovery.listing(), new SplittableRandom(random.nextLong()));
         recovery.tails().forEach(this::adopt);
+        checkpointer.goOnFrom(recovery);
     }
 
     private StoredReplica adopt(JournalTail tail) {
@@ -247,7 +248,7 @@ public final class LogStore implements Store {
                 health.damagedRanges.sum(),
                 housekeeper.gauge().usedBytes(),
                 housekeeper.gauge().freeBytes(),
-                parts.files().all().size() + parts.index().runs().size(),
+                parts.files().count() + parts.index().runs().size(),
                 recoveryMillis);
     }
 

@@ -131,7 +131,7 @@ final class LogWriter {
         LogRecord.finishHeader(header, rest, file.seal(address), address - flushedAddress);
         cache.append(header.array(), header.position(), flushedAddress);
         cache.append(rest, rest.length, flushedAddress);
-        file.endAt(endAddress());
+        parts.files().extend(file, endAddress());
         records++;
         int segmentBytes = parts.config().segmentBytes();
         if (file.length() >= segmentBytes || segmentEntries.size() * SEGMENT_BYTES_PER_BATCH >= segmentBytes) {

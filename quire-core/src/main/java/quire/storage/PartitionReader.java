@@ -219,7 +219,7 @@ final class PartitionReader {
         Partition partition = replica.isDropped() ? null : replica.state().partition(partitionId);
         return partition == null
                 ? new OffsetRange(partitionId, 0, 0)
-                : new OffsetRange(partitionId, partition.startOffset(), partition.nextOffset());
+                : new OffsetRange(partitionId, replica.startOffset(partitionId), partition.nextOffset());
     }
 
     private @Nullable IndexEntry first(Probe probe) throws IOException {

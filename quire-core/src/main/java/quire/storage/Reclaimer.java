@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class Reclaimer {
     private static final Logger LOG = LoggerFactory.getLogger(Reclaimer.class);
     private static final long RETRY_MILLIS = 1_000;
+    private static final int FILES_PER_MILLI_OF_REST = 4;
 
     private final StoreParts parts;
     private final Contents contents;
@@ -36,11 +37,22 @@ final class Reclaimer {
     /** The same, least recently surveyed first, but for those being split. */
     private final SequencedSet<FileUsage> surveyOrder = new LinkedHashSet<>();
 
+    /** Those of them that have had no survey yet. */
+    private final SequencedSet<FileUsage> unsurveyed = new LinkedHashSet<>();
+
+    private final SequencedSet<DataFile> unsettled;
     private final Deque<FileUsage> toCheckBeforeSplit = new ArrayDeque<>();
     private final List<FileUsage> chosen = new ArrayList<>();
     private @Nullable Split split;
 
-    private long presumedLiveBytes;
+    private long nextSegmentAddress;
+
+    /** In the settled files, as of their last surveys. Headers count as dead. */
+    private long locatedDeadBytes;
+
+    /** All the files' size at the last tick, and as splitting has changed it since. */
+    private long fileBytes;
+
     private long budgetBytes;
     private long budgetedAddress;
     private long chooseAtMillis = Long.MIN_VALUE;
@@ -56,29 +68,35 @@ final class Reclaimer {
         this.policy = new SplitPolicy(parts.config());
 
         this.budgetedAddress = log.endAddress();
+        this.nextSegmentAddress = log.endAddress();
+        this.unsettled = new LinkedHashSet<>(parts.files().all());
     }
 
     /** Takes in newly settled files, and allows splitting as much as the log has written, and some more. */
     void tick(Outlook outlook) {
-        presumedLiveBytes = 0;
-        for (DataFile file : parts.files().all()) {
-            FileUsage usage = settled.get(file);
-            if (usage == null && outlook.isSettled(file)) {
-                usage = admit(file, outlook);
-            }
-            presumedLiveBytes += usage == null ? file.length() : usage.liveBatchBytes();
+        for (DataFile segment : parts.files().segmentsFrom(nextSegmentAddress)) {
+            unsettled.add(segment);
+            nextSegmentAddress = segment.address() + 1;
         }
+        for (var files = unsettled.iterator(); files.hasNext(); ) {
+            DataFile file = files.next();
+            if (outlook.isSettled(file)) {
+                admit(file, outlook);
+                files.remove();
+            }
+        }
+        fileBytes = parts.files().bytes();
         long earned =
                 outlook.flushedAddress() - budgetedAddress + parts.config().stepBytes();
         budgetBytes = Math.min(budgetBytes + earned, parts.config().segmentBytes());
         budgetedAddress = outlook.flushedAddress();
     }
 
-    private FileUsage admit(DataFile file, Outlook outlook) {
+    private void admit(DataFile file, Outlook outlook) {
         FileUsage usage = new FileUsage(file, outlook.nowMillis());
         settled.put(file, usage);
+        unsurveyed.add(usage);
         surveyOrder.addLast(usage);
-        return usage;
     }
 
     /** Returns whether it did anything. */
@@ -102,16 +120,15 @@ final class Reclaimer {
     }
 
     private boolean surveyIfDue(Outlook outlook, boolean isShortOfSpace) throws IOException {
-        long unlocatedDeadBytes = presumedLiveBytes - outlook.retainedBytes();
+        long unlocatedDeadBytes = fileBytes - locatedDeadBytes - outlook.retainedBytes();
         long tolerated = isShortOfSpace
                 ? outlook.retainedBytes() / 64
                 : Math.max(parts.config().segmentBytes() / 8, outlook.retainedBytes() / 8);
         if (unlocatedDeadBytes <= tolerated) {
             return false;
         }
-        FileUsage next = surveyOrder.isEmpty() ? null : surveyOrder.getFirst();
-        if (next == null
-                || !next.isWorthSurveying(outlook) && !surveyOrder.getLast().isWorthSurveying(outlook)) {
+        FileUsage next = nextToSurvey(outlook);
+        if (next == null) {
             // They must be in the segment that is being written.
             parts.health().onEngine(() -> log.closeSegmentIfMostlyDead(unlocatedDeadBytes));
             return false;
@@ -121,11 +138,19 @@ final class Reclaimer {
         return true;
     }
 
+    private @Nullable FileUsage nextToSurvey(Outlook outlook) {
+        if (!surveyOrder.isEmpty() && surveyOrder.getFirst().isWorthSurveying(outlook)) {
+            return surveyOrder.getFirst();
+        }
+        return unsurveyed.isEmpty() ? null : unsurveyed.getFirst();
+    }
+
     private void survey(FileUsage usage, Outlook outlook) throws IOException {
+        unsurveyed.remove(usage);
         if (!usage.isUpToDate(outlook)) {
-            presumedLiveBytes -= usage.liveBatchBytes();
+            long liveBefore = usage.liveBatchBytes();
             contents.read(usage.file, entries -> usage.survey(entries.filter(parts.liveness()::isLive), outlook));
-            presumedLiveBytes += usage.liveBatchBytes();
+            locatedDeadBytes += liveBefore - usage.liveBatchBytes();
         }
         if (usage.liveBytes() == 0) {
             retire(usage);
@@ -154,8 +179,11 @@ final class Reclaimer {
     private boolean choose(Outlook outlook, boolean isShortOfSpace) {
         chosen.addAll(policy.choose(settled.values(), outlook, isShortOfSpace, gauge.roomBytes()));
         chosen.forEach(surveyOrder::remove);
+        chosen.forEach(unsurveyed::remove);
         toCheckBeforeSplit.addAll(chosen);
-        chooseAtMillis = outlook.nowMillis() + (chosen.isEmpty() ? 1 : 0);
+        // Choosing looks at every file, so the more there are, the longer it rests after finding nothing.
+        long restMillis = 1 + (isShortOfSpace ? 0 : settled.size() / FILES_PER_MILLI_OF_REST);
+        chooseAtMillis = outlook.nowMillis() + (chosen.isEmpty() ? restMillis : 0);
         return !chosen.isEmpty();
     }
 
@@ -168,7 +196,8 @@ final class Reclaimer {
         split = null;
         done.inputs().forEach(this::retire);
         for (DataFile file : outputs) {
-            presumedLiveBytes += admit(file, outlook).liveBatchBytes();
+            admit(file, outlook);
+            fileBytes += file.length();
         }
     }
 
@@ -188,7 +217,8 @@ final class Reclaimer {
         contents.forget(file);
         parts.trash().add(file.name(), file.length());
         parts.trash().add(Contents.nameFor(file), 0);
-        presumedLiveBytes -= usage.liveBatchBytes();
+        fileBytes -= file.length();
+        locatedDeadBytes -= file.length() - usage.liveBatchBytes();
         retiredBytes += file.length();
         if (retiredBytes > 2 * Math.max(parts.files().bytes(), parts.config().segmentBytes())) {
             retiredBytes = 0;

@@ -5,9 +5,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quire.partition.JournalState;
 
 /**
  * Works out what a disk holds: the newest checkpoint, then the log after it, as far as that is whole. It only reads, so
@@ -21,6 +24,7 @@ final class Recovery {
     private final SortedMap<Long, DataFile> onDisk = new TreeMap<>();
     private final DataFiles files;
     private final List<String> losses = new ArrayList<>();
+    private final CheckpointFiles.@Nullable Newest newest;
     private final Checkpoint checkpoint;
     private final Replay replay;
     private final Collection<JournalTail> tails;
@@ -38,8 +42,8 @@ final class Recovery {
                 onDisk.put(file.address(), file);
             }
         });
-        Checkpoint newest = CheckpointFiles.readNewest(disk, listing);
-        checkpoint = newest != null ? newest : withoutCheckpoint(nodeId);
+        newest = CheckpointFiles.readNewest(disk, listing);
+        checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
         files = new DataFiles(checkpoint.nextSortedAddress());
         findNamedFiles();
         replay = new Replay(disk, checkpoint, files);
@@ -64,7 +68,16 @@ final class Recovery {
             losses.add("no checkpoint can be read");
         }
         return new Checkpoint(
-                identity, 0, 0, 0, DataFile.FIRST_SORTED_ADDRESS, Doubts.Level.NONE, List.of(), List.of(), List.of());
+                identity,
+                0,
+                0,
+                0,
+                DataFile.FIRST_SORTED_ADDRESS,
+                Doubts.Level.NONE,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
     }
 
     private void findNamedFiles() {
@@ -152,6 +165,11 @@ final class Recovery {
         return files;
     }
 
+    /** By replica key, the state objects that came from the checkpoint. */
+    Map<Integer, JournalState> loadedStates() {
+        return replay.loadedStates();
+    }
+
     Collection<JournalTail> tails() {
         return tails;
     }
@@ -170,8 +188,9 @@ final class Recovery {
         return freshAddress;
     }
 
-    long nextSequence() {
-        return CheckpointFiles.unusedSequence(listing);
+    /** The pair of checkpoint files, if both are sound and nothing was lost, so that the next need say only what changed. */
+    CheckpointFiles.@Nullable Newest soundCheckpoints() {
+        return newest != null && !newest.names().isEmpty() && losses.isEmpty() ? newest : null;
     }
 
     /**
@@ -194,8 +213,8 @@ final class Recovery {
      * Once a new checkpoint is durable, deletes the files that it has no use for. After a loss they are only renamed,
      * because they may hold the only copy of something.
      */
-    void tidy(List<Run> runs) throws IOException {
-        Set<String> used = new HashSet<>();
+    void tidy(List<Run> runs, List<String> checkpoints) throws IOException {
+        Set<String> used = new HashSet<>(checkpoints);
         files.all().forEach(file -> used.addAll(List.of(file.name(), Contents.nameFor(file))));
         runs.forEach(run -> used.add(run.name()));
         for (String name : listing.keySet()) {

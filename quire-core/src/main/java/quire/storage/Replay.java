@@ -20,14 +20,17 @@ final class Replay {
     /** A REWRITE, and those of its entries that have followed so far. */
     private record Rewrite(int key, long address, long count, List<LogRecord> entries) {}
 
+    private final Map<Integer, JournalState> loadedStates = new TreeMap<>();
     private Identity identity;
     private @Nullable Rewrite rewrite;
 
     Replay(Disk disk, Checkpoint checkpoint, DataFiles files) throws IOException {
         identity = checkpoint.identity();
+
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
             JournalTail tail = new JournalTail(image.toHoldings());
             byKey.put(image.key(), tail);
+            loadedStates.put(image.key(), tail.holdings().state());
             restoreUncommitted(disk, files, tail, image.uncommitted());
         }
     }
@@ -52,6 +55,10 @@ final class Replay {
                         file,
                         extent.address(),
                         disk.read(file.name(), extent.address() - file.address(), extent.length()));
+    }
+
+    Map<Integer, JournalState> loadedStates() {
+        return loadedStates;
     }
 
     Identity identity() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
 import quire.model.JournalLog;
 import quire.model.OffsetRange;
+import quire.model.Payload;
 import quire.partition.JournalState;
 
 /**
@@ -51,6 +52,18 @@ public interface Replica extends JournalLog {
      * {@link #abandonCopies} or restart.
      */
     void storeCopies(List<CommittedBatch> batches);
+
+    /**
+     * Lets go of the batches that a later committed state of the journal no longer retains. The {@link #state} doesn't
+     * change. This is how a replica gets its space back when it has no room for the entries that lead up to the trims.
+     */
+    void trimEarly(JournalState later);
+
+    /** What {@link #trimEarly} has let go of and the state hasn't yet. */
+    List<Payload.Trim> earlyTrims();
+
+    /** The partition's start, with any early trim. Any thread may call it. */
+    long startOffset(long partitionId);
 
     /** No {@link #install} will follow for the copies stored so far. */
     void abandonCopies();

@@ -130,7 +130,7 @@ final class Reserve implements Disk {
 
     @Override
     public void read(String name, long position, ByteBuffer into) throws IOException {
-        disk.read(name, position, into);
+        BadSectors.readAround(disk, name, position, into);
     }
 
     @Override

@@ -137,7 +137,7 @@ public final class StoreInspector {
             for (IndexEntry entry = live.next(); entry != null; entry = live.next()) {
                 if (liveness.replica(entry.replica()) instanceof Holdings replica
                         && replica.state().partition(entry.partitionId()) instanceof Partition partition
-                        && entry.baseOffset() <= reached.getOrDefault(partition, partition.startOffset())) {
+                        && entry.baseOffset() <= reached.getOrDefault(partition, replica.startOffset(partition.id()))) {
                     reached.put(partition, entry.endOffset());
                 }
             }
@@ -147,7 +147,7 @@ public final class StoreInspector {
         }
         for (JournalTail tail : recovery.tails()) {
             for (Partition partition : tail.holdings().state().partitions()) {
-                long offset = reached.getOrDefault(partition, partition.startOffset());
+                long offset = reached.getOrDefault(partition, tail.holdings().startOffset(partition.id()));
                 if (offset < partition.nextOffset()) {
                     problems.add("journal %d lacks offset %d of partition %d"
                             .formatted(tail.holdings().journal(), offset, partition.id()));

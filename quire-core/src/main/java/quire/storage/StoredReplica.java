@@ -151,6 +151,22 @@ final class StoredReplica implements Replica {
     }
 
     @Override
+    public void trimEarly(JournalState later) {
+        // No record is needed: the checkpoint that lets the files be deleted has the trims.
+        holdings.trimEarly(state().trimsToward(later));
+    }
+
+    @Override
+    public List<Payload.Trim> earlyTrims() {
+        return holdings.earlyTrims();
+    }
+
+    @Override
+    public long startOffset(long partitionId) {
+        return holdings.startOffset(partitionId);
+    }
+
+    @Override
     public void abandonCopies() {
         holdings.setOpenTransfer(Holdings.NO_TRANSFER);
     }

@@ -116,7 +116,7 @@ class SequencerTest {
         send(2, 0, 0, 1);
         commit();
 
-        restored.applyChanges(state.takeChanges());
+        restored.applyChanges(ByteBuffer.wrap(state.takeChanges()));
 
         assertThat(restored.encode()).isEqualTo(state.encode());
         assertThat(restored.producers().size()).isEqualTo(1);

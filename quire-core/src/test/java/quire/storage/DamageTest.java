@@ -92,6 +92,21 @@ class DamageTest {
     }
 
     @Test
+    void unreadableSectorsAreMendedLikeAnyOtherDamage() throws IOException {
+        produce(90);
+        String segment = workload.files(".log").get(1);
+        workload.disk().breakSector(segment, 3000);
+        workload.disk().breakSector(workload.files(".index").getFirst(), 10);
+
+        workload.running().runFor(120_000);
+        workload.mendReportedDamage();
+
+        assertThat(workload.running().failures).isEmpty();
+        assertThat(workload.files(".log")).doesNotContain(segment);
+        workload.crashAndCheck();
+    }
+
+    @Test
     void aLostIndexIsRebuiltWithoutHelpFromOtherReplicas() throws IOException {
         workload.produceMix(400);
         workload.settle();

@@ -15,7 +15,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quire.model.ByteReader;
 import quire.model.MalformedException;
 
 /**
@@ -53,7 +52,8 @@ public class DiskFormatFuzzTest {
         seeds.add(seed(
                 CHECKPOINT,
                 ByteBuffer.wrap(Objects.requireNonNull(CheckpointFiles.readNewest(sound, sound.list()))
-                        .encode(List.of()))));
+                        .checkpoint()
+                        .encode())));
         ByteBuffer block = ByteBuffer.allocate(IndexBlock.MAX_BYTES);
         IndexBlock.write(List.of(new IndexEntry(1, 2, 3, 4, 500, 6, 7, 800, 9, 0)), IndexBlock.LEAF, "run", 0, block);
         seeds.add(seed(INDEX_BLOCK, block.flip()));
@@ -85,7 +85,7 @@ public class DiskFormatFuzzTest {
         try {
             switch (input[0]) {
                 case CHECKPOINT ->
-                    Checkpoint.decode(new ByteReader(rest), null)
+                    Checkpoint.decodeLast(List.of(ByteBuffer.wrap(rest)))
                             .replicas()
                             .forEach(Checkpoint.ReplicaImage::toHoldings);
                 case INDEX_BLOCK -> readBlock(rest);

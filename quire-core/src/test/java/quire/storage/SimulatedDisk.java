@@ -48,6 +48,7 @@ public final class SimulatedDisk implements Disk {
         private final Contents cached = new Contents();
         private final Contents flushed = new Contents();
         private final List<Write> unflushed = new ArrayList<>();
+        private long unreadablePosition = -1;
 
         Inode copy() {
             Inode copy = new Inode();
@@ -140,6 +141,11 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    /** Reads that include this byte fail from now on. */
+    public synchronized void breakSector(String name, long position) {
+        files.getOrDefault(name, new Inode()).unreadablePosition = position;
+    }
+
     public synchronized void truncate(String name, long length) {
         Inode file = files.getOrDefault(name, new Inode());
         file.cached.cut((int) length);
@@ -199,6 +205,10 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public synchronized void read(String name, long position, ByteBuffer into) throws IOException {
+        long unreadable = existing(name).unreadablePosition;
+        if (position <= unreadable && unreadable < position + into.remaining()) {
+            throw new IOException("Input/output error");
+        }
         Contents contents = existing(name).cached;
         if (position < contents.length) {
             into.put(contents.bytes, (int) position, (int) Math.min(into.remaining(), contents.length - position));

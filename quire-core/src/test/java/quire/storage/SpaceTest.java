@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import quire.model.Entry;
 import quire.model.OffsetRange;
+import quire.partition.JournalState;
 import quire.storage.Store.Space;
 
 class SpaceTest {
@@ -36,6 +38,53 @@ class SpaceTest {
         workload.settle();
 
         assertThat(workload.disk().usedBytes()).isLessThan(32 << 10);
+    }
+
+    @Test
+    void earlyTrimsFreeSpaceOutliveAPowerCutAndGoWhenTheirEntryArrives() throws IOException {
+        for (int i = 0; i < 1000; i++) {
+            journal.produce(0, 440);
+            workload.running().drain();
+        }
+        JournalState later = JournalState.decode(journal.replica().state().encode());
+        long start = later.nextOffset(0) - 10;
+        later.apply(new Entry(
+                later.position(),
+                later.epoch(),
+                later.timeMillis(),
+                journal.history().trim(0, start)));
+
+        journal.replica().trimEarly(later);
+        workload.settle();
+        workload.reopen(workload.disk().afterPowerCut(workload.random), true);
+
+        assertThat(workload.disk().usedBytes()).isLessThan(64 << 10);
+        assertThat(journal.replica().state().startOffset(0)).isZero();
+        assertThat(journal.replica().startOffset(0)).isEqualTo(start);
+        assertThat(new StoreInspector(workload.disk()).verify().problems()).isEmpty();
+
+        journal.expire(0, 10);
+        assertThat(journal.replica().earlyTrims()).isEmpty();
+        workload.checkEverything();
+    }
+
+    @Test
+    void theLastBatchesToDieAreFoundThoughOlderFilesHaveNothingToGive() throws IOException {
+        for (int restart = 0; restart < 3; restart++) {
+            journal.produce(1, 440);
+            workload.settle();
+            workload.reopen(workload.disk().copy(), true);
+        }
+        for (int i = 0; i < 12; i++) {
+            journal.produce(0, 440);
+        }
+        workload.settle();
+        String segment = workload.files(".log").getLast();
+
+        journal.expire(0, 0);
+        workload.settle();
+
+        assertThat(workload.files(".log")).doesNotContain(segment);
     }
 
     @Test

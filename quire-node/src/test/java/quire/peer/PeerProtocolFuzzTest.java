@@ -81,7 +81,7 @@ public class PeerProtocolFuzzTest {
         attempt(() -> Messages.read(new ByteReader(input)).write(new ByteWriter()));
         attempt(() -> new ClusterState().apply(ChangeSet.decode(input), ClusterState.Observer.NONE));
         attempt(() -> new ClusterState().advanceTo(input, ClusterState.Observer.NONE));
-        attempt(() -> new JournalState().applyChanges(input));
+        attempt(() -> new JournalState().applyChanges(ByteBuffer.wrap(input)));
     }
 
     private static void attempt(Runnable parse) {

@@ -5,9 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
+import quire.model.AdminCommand;
 import quire.model.Message;
+import quire.model.Topic;
 import quire.simulator.SimulatedNode;
 import quire.storage.SimulatedDisk;
 
@@ -89,6 +92,40 @@ class DiskTroubleTest extends OneJournalStory {
 
         assertThat(orders.inSync()).containsExactlyInAnyOrder(b, c);
         a.freeDisk();
+        orders.awaitInSync(a, b, c);
+    }
+
+    private void fillWithWhatExpiresSoon() {
+        cluster.administer(new AdminCommand.ConfigureTopic(
+                orders.topic().number(), Map.of(Topic.RETENTION_MS, "30000"), List.of()));
+        orders.fill(400);
+    }
+
+    @Test
+    void aReplicaLeftOutForItsFullDiskFreesWhatTheOthersHaveTrimmedAndReturns() {
+        fillWithWhatExpiresSoon();
+        c.fillDisk(1000);
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.inSync()).containsExactlyInAnyOrder(a, b);
+        orders.fill(10);
+
+        cluster.runFor(ofSeconds(40));
+
+        assertThat(orders.inSync()).containsExactlyInAnyOrder(a, b, c);
+        orders.produce("paid").awaitAcknowledged();
+        assertThat(orders.consumeAllFrom(c)).containsExactly("paid");
+    }
+
+    @Test
+    void whenAllDisksAreFullRetentionMakesRoom() {
+        fillWithWhatExpiresSoon();
+        List.of(a, b, c).forEach(node -> node.fillDisk(1000));
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.produce("refused").awaitOutcome()).isEqualTo(Outcome.DISK_FULL);
+
+        cluster.runFor(ofSeconds(40));
+
+        assertThat(orders.produce("paid").awaitAcknowledged()).isEqualTo(400);
         orders.awaitInSync(a, b, c);
     }
 
