@@ -1,5 +1,7 @@
 package quire.storage;
 
+import quire.model.MalformedException;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -128,7 +130,10 @@ final class IndexBlock implements Cursor {
     private long varint() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
-            byte part = bytes[index++];
+            if (index == bytes.length) {
+throw new MalformedException("an index block ends inside an entry");
+}
+byte part = bytes[index++];
             value |= (long) (part & 0x7f) << shift;
             if (part >= 0) {
                 return value;
