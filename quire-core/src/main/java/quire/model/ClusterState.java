@@ -15,7 +15,7 @@ public final class ClusterState {
     private volatile Topology topology = Topology.EMPTY;
     private volatile long clusterId;
     private volatile long version;
-    private long nextProducerId;
+    private volatile long nextProducerId;
     private Receipts receipts = new Receipts();
 
     /** Hears of each topic as it changes. */

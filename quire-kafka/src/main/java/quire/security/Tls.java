@@ -1,5 +1,9 @@
 package quire.security;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
@@ -34,16 +38,21 @@ import org.slf4j.LoggerFactory;
 public final class Tls implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tls.class);
     private static final int RELOAD_SECONDS = 2;
-    private static final int CLOSE_NOTIFY_MILLIS = 100;
     private static final String[] MODERN = {"TLSv1.3", "TLSv1.2"};
     private static final String[] BETWEEN_NODES = {"TLSv1.3"};
 
-    private final Path folder;
-    private final ScheduledExecutorService nodeWork = threads("tls-nodes", 1);
-    private final ScheduledExecutorService operatorWork = threads("tls-operators", 1);
-    private final ScheduledExecutorService clientWork =
-            threads("tls-clients", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
-    private volatile Secrets secrets;
+    static {
+// Or one TLS 1.2 connection could ask for any number of handshakes.
+System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+}
+
+private final Path folder;
+    private final ExecutorService nodeWork = threads("tls-nodes", 1, 512);
+    private final ExecutorService operatorWork = threads("tls-operators", 1, 256);
+    private final ExecutorService clientWork =
+            threads("tls-clients", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), 2048);
+    private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("tls-reload").daemon().factory());
+private volatile Secrets secrets;
     private String lastComplaint = "";
 
     private Tls(Path folder, Secrets secrets) {
@@ -55,14 +64,14 @@ public final class Tls implements AutoCloseable {
     public static Tls watch(Path folder) throws IOException {
         try {
             Tls tls = new Tls(folder, new Secrets(Secrets.readFiles(folder)));
-            tls.operatorWork.scheduleWithFixedDelay(tls::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
+            tls.reloader.scheduleWithFixedDelay(tls::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
             return tls;
         } catch (IOException e) {
             throw new IOException("can't use the security folder " + folder + ": " + e.getMessage(), e);
         }
     }
 
-    synchronized void reload() {
+    private void reload() {
         try {
             Map<String, String> files = Secrets.readFiles(folder);
             if (!files.equals(secrets.files)) {
@@ -82,27 +91,27 @@ public final class Tls implements AutoCloseable {
     }
 
     public SslHandler acceptClient() {
-        return new Handler(engine(secrets.forClients), clientWork, false);
+        return new TlsHandler(engine(secrets.forClients), clientWork, false);
     }
 
     /** Asks for a node's certificate, but lets callers without one go on to give a password. */
     public SslHandler acceptOperator() {
         SSLEngine engine = engine(secrets.forNodes);
         engine.setWantClientAuth(true);
-        return new Handler(engine, operatorWork, false);
+        return new TlsHandler(engine, operatorWork, false);
     }
 
     public SslHandler acceptNode() {
         SSLEngine engine = engine(secrets.forNodes);
         engine.setSSLParameters(betweenNodes(false));
-        return new Handler(engine, nodeWork, true);
+        return new TlsHandler(engine, nodeWork, true);
     }
 
     public SslHandler dialNode(String host, int port) {
         SSLEngine engine = secrets.forNodes.createSSLEngine(host, port);
         engine.setUseClientMode(true);
         engine.setSSLParameters(betweenNodes(true));
-        return new Handler(engine, nodeWork, true);
+        return new TlsHandler(engine, nodeWork, true);
     }
 
     /**
@@ -143,7 +152,7 @@ public final class Tls implements AutoCloseable {
 
     @Override
     public void close() {
-        List.of(nodeWork, operatorWork, clientWork).forEach(ScheduledExecutorService::shutdownNow);
+        List.of(nodeWork, operatorWork, clientWork, reloader).forEach(ExecutorService::shutdownNow);
     }
 
     private static SSLEngine engine(SSLContext context) {
@@ -163,43 +172,9 @@ public final class Tls implements AutoCloseable {
         return parameters;
     }
 
-    private static ScheduledExecutorService threads(String name, int count) {
-        return Executors.newScheduledThreadPool(
-                count, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
-    }
+/** The queue is bounded, since a task stays in it after its connection has gone. One too many closes its own. */
+private static ExecutorService threads(String name, int count, int queued) {
+return new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(queued), Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+}
 
-    private static final class Handler extends SslHandler {
-        private final boolean betweenNodes;
-
-        Handler(SSLEngine engine, Executor work, boolean betweenNodes) {
-            super(engine, work);
-            this.betweenNodes = betweenNodes;
-            setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_MILLIS);
-        }
-
-        /** Links count on a close to take effect at once, and their frames already show truncation. */
-        @Override
-        public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
-            if (betweenNodes) {
-                context.close(promise);
-            } else {
-                super.close(context, promise);
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
-            Throwable root = Objects.requireNonNullElse(cause.getCause(), cause);
-            boolean handshake = root instanceof SSLHandshakeException;
-            String reason = handshake ? root.getMessage() : root.getClass().getSimpleName();
-            if (betweenNodes && handshake) {
-                Audit.refusal(
-                        "a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", "" + reason);
-            } else {
-                LOG.debug("TLS with {} failed: {}", context.channel().remoteAddress(), reason);
-            }
-            context.close();
-        }
-    }
 }

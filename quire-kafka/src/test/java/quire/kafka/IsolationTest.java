@@ -1,5 +1,9 @@
 package quire.kafka;
 
+import quire.model.Change;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,6 +171,18 @@ class IsolationTest {
     }
 
     @Test
+void sheCannotInventAProducerId() {
+node.broker.change(new Change.ReserveProducerIds(1000));
+
+assertThat(Requests.write(mallory, "mallory.loot", 0, from(999))).isEqualTo(Errors.NONE);
+assertThat(Requests.write(mallory, "mallory.loot", 0, from(Long.MAX_VALUE))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+}
+
+private static MemoryRecords from(long producerId) {
+return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, 0, Requests.records("x"));
+}
+
+@Test
     void hisFetchSessionDoesNotExistForHer() {
         int session = acme.call(Requests.fetch(orders, 0).setSessionEpoch(0), FetchResponseData.class)
                 .sessionId();

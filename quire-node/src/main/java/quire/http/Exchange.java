@@ -1,5 +1,7 @@
 package quire.http;
 
+import java.util.concurrent.RejectedExecutionException;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -103,7 +105,10 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static Response explain(Throwable thrown) {
         Throwable cause =
                 thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
-        if (cause instanceof ApiException refusal) {
+        if (cause instanceof RejectedExecutionException) {
+return Response.text(ApiException.UNAVAILABLE, "too many logins at once; try again");
+}
+if (cause instanceof ApiException refusal) {
             return Response.text(refusal.status(), refusal.reason());
         }
         LOG.error("An HTTP request failed", cause);

@@ -1,5 +1,7 @@
 package quire.kafka.produce;
 
+import quire.model.Batches;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,6 +205,8 @@ final class ProduceCall {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
         } else if (refused.wouldOvertake(write.partition, batch)) {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch was refused, and must be sent again first.");
+        } else if (!directory.caller().isUnrestricted() && isProducerIdInvented(batch)) {
+            refuseForNow(write, batch, Errors.NOT_ENOUGH_REPLICAS);
         } else if (!exchange.allowance().tryWrite(topic, batch.length)) {
             write.refuse(Errors.POLICY_VIOLATION, "The tenant has stored all that its quota allows.");
         } else {
@@ -212,7 +216,15 @@ final class ProduceCall {
         }
     }
 
-    private void refuseForNow(Write write, byte[] batch, Errors error) {
+    /**
+ * A journal is lenient to producers with ids below the highest that it has forgotten, so a huge one would loosen
+ * its neighbours' sequence checks. The refusal is retriable, since this node may just not have heard of the id yet.
+ */
+private boolean isProducerIdInvented(byte[] batch) {
+return Batches.producerId(batch) >= directory.broker().cluster().nextProducerId();
+}
+
+private void refuseForNow(Write write, byte[] batch, Errors error) {
         refused.remember(write.partition, batch);
         write.refuse(error, null);
     }

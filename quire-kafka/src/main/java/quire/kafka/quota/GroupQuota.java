@@ -37,7 +37,10 @@ public final class GroupQuota {
     /** A tenant that keeps naming new groups must not keep the coordinator listing. */
     private static final long LISTING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final Accounts accounts;
+    /** One stalled journal must not keep groups in other journals waiting. */
+private static final long LISTING_PATIENCE_MILLIS = 500;
+
+private final Accounts accounts;
     private final Map<String, Roll> rolls = new ConcurrentHashMap<>();
     private final ApiHandler listGroups;
     private CompletableFuture<Map<String, Set<String>>> listing = completedFuture(Map.of());
@@ -118,6 +121,7 @@ public final class GroupQuota {
             CompletableFuture<Optional<Set<String>>> listed = list(context)
                     .handle((all, failure) ->
                             failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
+listed.completeOnTimeout(Optional.empty(), LISTING_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
             CompletableFuture<CompletableFuture<? extends ApiMessage>> started = last.handle((_, _) -> tenant)
                     .thenCombineAsync(
                             listed,
