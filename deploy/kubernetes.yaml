@@ -1,5 +1,5 @@
 # Five nodes, all of them controllers. Raise `replicas` to add brokers; run `quire decommission` before lowering it.
-# Nothing authenticates clients or nodes, so keep these ports inside a trusted network.
+# As it stands nothing authenticates clients or nodes, so keep these ports inside a trusted network, or see docs/security.md.
 apiVersion: v1
 kind: Service
 metadata:

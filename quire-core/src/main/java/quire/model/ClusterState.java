@@ -83,8 +83,10 @@ public final class ClusterState {
                 case Change.PutNode(NodeInfo node) -> nodes.put(node.id(), node);
                 case Change.RemoveNode(int node) -> nodes.remove(node);
                 case Change.PutJournal(JournalRow row) when row.id() == journals.size() -> journals.add(row);
-                case Change.PutJournal(JournalRow row) when row.id() < 0 || row.id() > journals.size() -> throw new MalformedException("there is no journal " + row.id() + " to change");
-case Change.PutJournal(JournalRow row) -> journals.set(row.id(), row);
+                case Change.PutJournal(JournalRow row)
+                when row.id() < 0 || row.id() > journals.size() ->
+                    throw new MalformedException("there is no journal " + row.id() + " to change");
+                case Change.PutJournal(JournalRow row) -> journals.set(row.id(), row);
                 default -> {}
             }
         }

@@ -1,12 +1,11 @@
 package quire.storage;
 
-import quire.model.MalformedException;
-
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import quire.model.MalformedException;
 
 /**
  * One node of a {@link Run}'s tree, and a cursor over it.
@@ -131,9 +130,9 @@ final class IndexBlock implements Cursor {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             if (index == bytes.length) {
-throw new MalformedException("an index block ends inside an entry");
-}
-byte part = bytes[index++];
+                throw new MalformedException("an index block ends inside an entry");
+            }
+            byte part = bytes[index++];
             value |= (long) (part & 0x7f) << shift;
             if (part >= 0) {
                 return value;

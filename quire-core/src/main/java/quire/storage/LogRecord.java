@@ -65,16 +65,16 @@ record LogRecord(long address, ByteBuffer bytes) {
         int length = buffer.getInt(index + 4);
         int kind = buffer.get(index + 8);
         return kind >= 0 && kind < KINDS.length && length >= leastLength(KINDS[kind]) ? length : 0;
-}
+    }
 
-/** Covers the fields that are read at fixed places. */
-private static int leastLength(Kind kind) {
-return switch (kind) {
-case BATCH, COPY -> BATCH_HEADER_BYTES + Batches.HEADER_BYTES;
-case CONTROL, TRUNCATE, INSTALL, REWRITE -> HEADER_BYTES + Long.BYTES;
-default -> HEADER_BYTES;
-};
-}
+    /** Covers the fields that are read at fixed places. */
+    private static int leastLength(Kind kind) {
+        return switch (kind) {
+            case BATCH, COPY -> BATCH_HEADER_BYTES + Batches.HEADER_BYTES;
+            case CONTROL, TRUNCATE, INSTALL, REWRITE -> HEADER_BYTES + Long.BYTES;
+            default -> HEADER_BYTES;
+        };
+    }
 
     /** Null unless the bytes are exactly the record that was written at this address. */
     static @Nullable LogRecord verified(DataFile file, long address, ByteBuffer bytes) {

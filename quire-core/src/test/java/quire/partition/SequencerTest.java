@@ -33,20 +33,20 @@ class SequencerTest {
     }
 
     @Test
-void usingAProducersIdInAnotherPartitionNeitherFencesItNorDisturbsItsSequence() {
-long neighbours = 8;
-send(1, 0, 0, 3);
-byte[] forged = batch(1, 99, 0, 50);
-assertThat(leader.judge(neighbours, forged, false)).isEqualTo(new Fresh(0));
-var batch = new Payload.Batch(neighbours, forged);
-uncommitted.add(new Entry(1, 1, 0, batch));
-leader.appended(uncommitted.getLast(), batch);
-commit();
+    void usingAProducersIdInAnotherPartitionNeitherFencesItNorDisturbsItsSequence() {
+        long neighbours = 8;
+        send(1, 0, 0, 3);
+        byte[] forged = batch(1, 99, 0, 50);
+        assertThat(leader.judge(neighbours, forged, 0)).isEqualTo(new Fresh(0));
+        var batch = new Payload.Batch(neighbours, forged);
+        uncommitted.add(new Entry(1, 1, 0, batch));
+        leader.appended(uncommitted.getLast(), batch);
+        commit();
 
-assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
-}
+        assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
+    }
 
-@Test
+    @Test
     void aNewLeaderKnowsTheCommittedBatchesAndNotTheOthers() {
         send(1, 0, 0, 3);
         commit();

@@ -65,10 +65,10 @@ final class OffsetFetchApi {
     private CompletableFuture<OffsetFetchResponseGroup> fetch(
             RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
         if (group.memberId() == null && group.memberEpoch() >= 0) {
-// The library would look the null up among the members.
-return CompletableFuture.failedFuture(Errors.UNKNOWN_MEMBER_ID.exception());
-}
-if (group.topics() == null) {
+            // The library would look the null up among the members.
+            return CompletableFuture.failedFuture(Errors.UNKNOWN_MEMBER_ID.exception());
+        }
+        if (group.topics() == null) {
             return coordinator.askOnceLoaded(group.groupId(), library -> fetchAll(library, context, group, stable));
         }
         boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);

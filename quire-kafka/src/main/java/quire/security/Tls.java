@@ -1,26 +1,21 @@
 package quire.security;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPromise;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -42,17 +37,18 @@ public final class Tls implements AutoCloseable {
     private static final String[] BETWEEN_NODES = {"TLSv1.3"};
 
     static {
-// Or one TLS 1.2 connection could ask for any number of handshakes.
-System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
-}
+        // Or one TLS 1.2 connection could ask for any number of handshakes.
+        System.setProperty("jdk.tls.rejectClientInitiatedRenegotiation", "true");
+    }
 
-private final Path folder;
+    private final Path folder;
     private final ExecutorService nodeWork = threads("tls-nodes", 1, 512);
     private final ExecutorService operatorWork = threads("tls-operators", 1, 256);
     private final ExecutorService clientWork =
             threads("tls-clients", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4), 2048);
-    private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("tls-reload").daemon().factory());
-private volatile Secrets secrets;
+    private final ScheduledExecutorService reloader = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("tls-reload").daemon().factory());
+    private volatile Secrets secrets;
     private String lastComplaint = "";
 
     private Tls(Path folder, Secrets secrets) {
@@ -172,9 +168,14 @@ private volatile Secrets secrets;
         return parameters;
     }
 
-/** The queue is bounded, since a task stays in it after its connection has gone. One too many closes its own. */
-private static ExecutorService threads(String name, int count, int queued) {
-return new ThreadPoolExecutor(count, count, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(queued), Thread.ofPlatform().name(name + "-", 0).daemon().factory());
-}
-
+    /** The queue is bounded, since a task stays in it after its connection has gone. One too many closes its own. */
+    private static ExecutorService threads(String name, int count, int queued) {
+        return new ThreadPoolExecutor(
+                count,
+                count,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(queued),
+                Thread.ofPlatform().name(name + "-", 0).daemon().factory());
+    }
 }

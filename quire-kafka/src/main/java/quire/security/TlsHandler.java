@@ -1,17 +1,16 @@
 package quire.security;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
+import java.util.Objects;
 import java.util.concurrent.Executor;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Objects;
-import javax.net.ssl.SSLEngine;
-import io.netty.handler.ssl.SslHandler;
-
-import io.netty.channel.ChannelDuplexHandler;
-import javax.net.ssl.SSLHandshakeException;
 
 /** Netty's TLS, made to hold little for a stranger and to say little about one. */
 final class TlsHandler extends SslHandler {
@@ -54,7 +53,8 @@ final class TlsHandler extends SslHandler {
         // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
         Throwable root = Objects.requireNonNullElse(cause.getCause(), cause);
         boolean handshake = root instanceof SSLHandshakeException;
-        String reason = handshake ? String.valueOf(root.getMessage()) : root.getClass().getSimpleName();
+        String reason =
+                handshake ? String.valueOf(root.getMessage()) : root.getClass().getSimpleName();
         if (betweenNodes && handshake) {
             Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", reason);
         } else {

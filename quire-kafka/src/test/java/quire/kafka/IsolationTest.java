@@ -1,9 +1,5 @@
 package quire.kafka;
 
-import quire.model.Change;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -31,10 +28,12 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.kafka.Trespasses.Target;
 import quire.kafka.cluster.Directory;
+import quire.model.Change;
 import quire.model.Topic;
 
 /** Mallory has a login of her own, and goes after acme's topic and group. */
@@ -171,18 +170,19 @@ class IsolationTest {
     }
 
     @Test
-void sheCannotInventAProducerId() {
-node.broker.change(new Change.ReserveProducerIds(1000));
+    void sheCannotInventAProducerId() {
+        node.broker.change(new Change.ReserveProducerIds(1000));
 
-assertThat(Requests.write(mallory, "mallory.loot", 0, from(999))).isEqualTo(Errors.NONE);
-assertThat(Requests.write(mallory, "mallory.loot", 0, from(Long.MAX_VALUE))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
-}
+        assertThat(Requests.write(mallory, "mallory.loot", 0, from(999))).isEqualTo(Errors.NONE);
+        assertThat(Requests.write(mallory, "mallory.loot", 0, from(Long.MAX_VALUE)))
+                .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
 
-private static MemoryRecords from(long producerId) {
-return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, 0, Requests.records("x"));
-}
+    private static MemoryRecords from(long producerId) {
+        return MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, 0, Requests.records("x"));
+    }
 
-@Test
+    @Test
     void hisFetchSessionDoesNotExistForHer() {
         int session = acme.call(Requests.fetch(orders, 0).setSessionEpoch(0), FetchResponseData.class)
                 .sessionId();

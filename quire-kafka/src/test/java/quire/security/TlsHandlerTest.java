@@ -1,14 +1,15 @@
 package quire.security;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
-import io.netty.buffer.Unpooled;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class TlsHandlerTest {
     @Test

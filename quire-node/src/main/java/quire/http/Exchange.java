@@ -1,7 +1,5 @@
 package quire.http;
 
-import java.util.concurrent.RejectedExecutionException;
-
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -106,9 +105,9 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         Throwable cause =
                 thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
         if (cause instanceof RejectedExecutionException) {
-return Response.text(ApiException.UNAVAILABLE, "too many logins at once; try again");
-}
-if (cause instanceof ApiException refusal) {
+            return Response.text(ApiException.UNAVAILABLE, "too many logins at once; try again");
+        }
+        if (cause instanceof ApiException refusal) {
             return Response.text(refusal.status(), refusal.reason());
         }
         LOG.error("An HTTP request failed", cause);

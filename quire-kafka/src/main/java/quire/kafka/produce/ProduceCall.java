@@ -1,7 +1,5 @@
 package quire.kafka.produce;
 
-import quire.model.Batches;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +26,7 @@ import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Exchange;
+import quire.model.Batches;
 import quire.model.NodeInfo;
 import quire.model.Topic;
 
@@ -217,14 +216,14 @@ final class ProduceCall {
     }
 
     /**
- * A journal is lenient to producers with ids below the highest that it has forgotten, so a huge one would loosen
- * its neighbours' sequence checks. The refusal is retriable, since this node may just not have heard of the id yet.
- */
-private boolean isProducerIdInvented(byte[] batch) {
-return Batches.producerId(batch) >= directory.broker().cluster().nextProducerId();
-}
+     * A journal is lenient to producers with ids below the highest that it has forgotten, so a huge one would loosen
+     * its neighbours' sequence checks. The refusal is retriable, since this node may just not have heard of the id yet.
+     */
+    private boolean isProducerIdInvented(byte[] batch) {
+        return Batches.producerId(batch) >= directory.broker().cluster().nextProducerId();
+    }
 
-private void refuseForNow(Write write, byte[] batch, Errors error) {
+    private void refuseForNow(Write write, byte[] batch, Errors error) {
         refused.remember(write.partition, batch);
         write.refuse(error, null);
     }

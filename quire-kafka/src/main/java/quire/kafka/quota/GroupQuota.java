@@ -38,9 +38,9 @@ public final class GroupQuota {
     private static final long LISTING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** One stalled journal must not keep groups in other journals waiting. */
-private static final long LISTING_PATIENCE_MILLIS = 500;
+    private static final long LISTING_PATIENCE_MILLIS = 500;
 
-private final Accounts accounts;
+    private final Accounts accounts;
     private final Map<String, Roll> rolls = new ConcurrentHashMap<>();
     private final ApiHandler listGroups;
     private CompletableFuture<Map<String, Set<String>>> listing = completedFuture(Map.of());
@@ -121,7 +121,7 @@ private final Accounts accounts;
             CompletableFuture<Optional<Set<String>>> listed = list(context)
                     .handle((all, failure) ->
                             failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
-listed.completeOnTimeout(Optional.empty(), LISTING_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+            listed.completeOnTimeout(Optional.empty(), LISTING_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
             CompletableFuture<CompletableFuture<? extends ApiMessage>> started = last.handle((_, _) -> tenant)
                     .thenCombineAsync(
                             listed,
