@@ -178,11 +178,12 @@ final class Leadership implements LedJournal {
     void end() {
         writes.answerCommitted();
         over = true;
+        // Writers first: telling the consumers of hundreds of partitions keeps the front end busy for a while.
+        refuseAll(Outcome.NOT_LEADER, Outcome.NOT_LEADER);
         if (serving) {
             serving = false;
             node.publish(journal.id(), null);
         }
-        refuseAll(Outcome.NOT_LEADER, Outcome.NOT_LEADER);
     }
 
     private void refuseAll(Outcome ifAppended, Outcome ifNot) {

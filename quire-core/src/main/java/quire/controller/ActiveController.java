@@ -219,6 +219,9 @@ final class ActiveController {
                 NodeInfo.Liveness.LIVE,
                 known == null ? NodeInfo.Duty.NORMAL : known.duty()));
         detector.putOnProbation(member.node());
+        if (known != null) {
+            detector.started(member);
+        }
     }
 
     private void balance(Draft draft) {

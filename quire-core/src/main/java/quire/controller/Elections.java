@@ -122,6 +122,7 @@ final class Elections {
     private int best(List<NodeInfo> candidates, Draft draft) {
         Comparator<NodeInfo> preference = Comparator.comparing((NodeInfo node) -> !detector.isResponsive(node))
                 .thenComparing(node -> !node.takesWork())
+                .thenComparing(detector::isCold)
                 .thenComparingLong(node -> draft.topology().journals().stream()
                         .filter(row -> row.leader() == node.id())
                         .count());

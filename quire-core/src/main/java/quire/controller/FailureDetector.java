@@ -13,6 +13,7 @@ import quire.model.Ticks;
 /** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
 final class FailureDetector {
     private static final int LAST_CHANCE_TICKS = Ticks.ofMillis(600);
+    private static final int WARM_UP_TICKS = 6 * Ticks.PER_SECOND;
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
 
@@ -36,6 +37,7 @@ final class FailureDetector {
     private final long graceTicks;
     private final Map<Integer, Watch> watches = new HashMap<>();
     private final Map<Integer, Probation> probations = new HashMap<>();
+    private final Map<Integer, Long> warmAtTick = new HashMap<>();
     private long tick;
 
     FailureDetector(ControllerConfig config) {
@@ -95,6 +97,15 @@ final class FailureDetector {
 
     boolean isGoneForGood(NodeInfo node) {
         return !node.isRunning() && silentTicks(node) > graceTicks;
+    }
+
+    void started(Member member) {
+        warmAtTick.put(member.node(), tick + WARM_UP_TICKS);
+    }
+
+    /** A new process runs its code interpreted at first, so clients wait longer if it is handed many journals at once. */
+    boolean isCold(NodeInfo node) {
+        return tick < warmAtTick.getOrDefault(node.id(), 0L);
     }
 
     /** The node has just come back, or has shown itself unfit to lead. */

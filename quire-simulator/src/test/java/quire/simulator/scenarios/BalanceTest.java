@@ -44,6 +44,24 @@ class BalanceTest {
     }
 
     @Test
+    void aNodeThatHasJustRestartedIsSparedTheJournalsOfTheNextToStop() {
+        cluster.healAndSettle();
+        last.restart();
+        cluster.runFor(ofSeconds(1));
+        cluster.runUntil(() -> last.broker().status().notReady().isEmpty(), ofSeconds(1));
+        SimulatedNode next = partitions.stream()
+                .filter(partition -> partition.replicas().contains(last))
+                .map(SimulatedPartition::leader)
+                .findFirst()
+                .orElseThrow();
+
+        next.stopCleanly();
+        cluster.runUntil(() -> next.journalsLed() == 0, ofSeconds(1));
+
+        assertThat(last.journalsLed()).isZero();
+    }
+
+    @Test
     void aRestartedNodeGetsItsShareBackAndThenNothingMoves() {
         last.restart();
         cluster.runFor(ofSeconds(15));
