@@ -40,6 +40,11 @@ final class StockTenant implements AutoCloseable {
                 workload.bootstrap,
                 "request.timeout.ms",
                 (int) workload.requestTimeout.toMillis(),
+                // The client's own defaults at 30 s, and what docs/clients.md advises at 3 s.
+                "socket.connection.setup.timeout.ms",
+                Math.min(10_000, workload.requestTimeout.toMillis() * 2 / 3),
+                "socket.connection.setup.timeout.max.ms",
+                workload.requestTimeout.toMillis(),
                 "retry.backoff.ms",
                 workload.retryBackoff.toMillis()));
         Map<String, Object> producing = new HashMap<>(common);
