@@ -15,13 +15,6 @@
       <artifactId>fastutil-core</artifactId>
       <version>${fastutil.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-      <version>11.8.1</version>
-      <classifier>linux64</classifier>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
   <build>
     <plugins>
