@@ -11,6 +11,7 @@ final class Allowance {
     /** A shorter delay than this isn't worth any throughput. */
     private static final double LEAST_TARGET_NANOS = 8e6;
 
+    private static final double TOLERANCE = 2;
     private static final double GROWTH = 1.25;
     private static final double STEEPEST_CUT = 0.5;
     /** Halves in a few seconds, so that what is no longer measured or used is not trusted for long. */
@@ -59,10 +60,11 @@ final class Allowance {
 
     private void retarget(double delayNanos) {
         if (heldBack && bytes > least) {
-            targetNanos *= FADING;
+            // Whatever it admits, the delay that it can do nothing about is no longer than this one.
+            targetNanos = Math.min(targetNanos * FADING, TOLERANCE * delayNanos);
         } else {
             // Two ticks must agree, so that one stall isn't taken for the norm.
-            double measured = 2 * Math.min(delayNanos, lastDelayNanos);
+            double measured = TOLERANCE * Math.min(delayNanos, lastDelayNanos);
             targetNanos = Math.max(measured, (targetNanos + measured) / 2);
         }
         targetNanos = Math.max(LEAST_TARGET_NANOS, targetNanos);

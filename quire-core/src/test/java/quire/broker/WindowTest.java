@@ -2,6 +2,7 @@ package quire.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -57,8 +58,17 @@ class WindowTest {
     }
 
     @Test
-    void oneStallIsNotTakenForTheNorm() {
-        flood(1, _ -> 1500);
+    void opensWhereCommitsAreSlowAndUneven() {
+        var random = new Random(1);
+
+        var held = IntStream.range(0, 600).map(_ -> flood(1, _ -> random.nextDouble(30, 60)));
+
+        assertThat(held.average().orElseThrow()).isGreaterThan(2 * MIB);
+    }
+
+    @Test
+    void aStallIsNotTakenForTheNorm() {
+        flood(4, _ -> 200);
 
         assertThat(flood(20, bytes -> 2 + bytes / 50e3)).isLessThan(MIB);
     }
