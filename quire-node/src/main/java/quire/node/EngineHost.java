@@ -30,6 +30,7 @@ import quire.storage.FileDisk;
 import quire.storage.LogStore;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
+import quire.storage.StoreStats;
 import quire.storage.StoreThreads;
 
 /** Gives the engine its threads, clock, disk and links. Their number depends on the cores, and on nothing else. */
@@ -46,6 +47,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Executor engineThread;
     private final Executor readers;
     private final Executor maintenance;
+    private final IdleHeap idleHeap;
     private final Store store;
     private final PeerLinks links;
     private final Engine engine;
@@ -57,6 +59,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.engineThread = fuse.guard(loop);
         this.readers = threads("reader", READER_THREADS);
         this.maintenance = threads("maintenance", 1);
+        this.idleHeap = new IdleHeap(config.id(), Runtime.getRuntime()::totalMemory, System::gc);
         long heapBytes = Runtime.getRuntime().maxMemory();
         long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
         var random = new SecureRandom();
@@ -97,7 +100,13 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         voter = localVoter;
         links.listen();
         loop.scheduleWithFixedDelay(() -> fuse.run(engine::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
-        loop.scheduleWithFixedDelay(() -> maintenance.execute(pace::review), 1, 1, TimeUnit.SECONDS);
+        loop.scheduleWithFixedDelay(() -> maintenance.execute(this::review), 1, 1, TimeUnit.SECONDS);
+    }
+
+    private void review() {
+        pace.review();
+        StoreStats stats = store.stats();
+        idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
     }
 
     Pace pace() {
