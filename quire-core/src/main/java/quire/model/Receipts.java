@@ -46,6 +46,9 @@ public final class Receipts {
     static Receipts read(ByteReader in) {
         Receipts all = new Receipts();
         for (List<Receipt> receipts : in.list(i -> i.list(Receipt::read))) {
+            if (receipts.isEmpty()) {
+                throw new MalformedException("a node's list of receipts is empty");
+            }
             all.byNode.put(receipts.getFirst().from().node(), receipts);
         }
         return all;
