@@ -29,6 +29,8 @@ final class GroupMember implements ConsumerRebalanceListener {
     private final Map<TopicPartition, Long> positions = new HashMap<>();
     private final KafkaConsumer<byte[], byte[]> consumer;
     private volatile long lastCommitAt;
+    private Set<TopicPartition> unanswered = Set.of();
+    private long unansweredSince;
 
     GroupMember(Session session, String group, String protocol, int index) {
         this.session = session;
@@ -105,15 +107,23 @@ final class GroupMember implements ConsumerRebalanceListener {
         }
     }
 
+    /**
+     * When this call times out, the classic consumer keeps the request, and gives its answer to the next call about the
+     * same partitions. So the question dates from the first call.
+     */
     private void readBack(Set<TopicPartition> partitions) {
-        long askedAt = session.now();
-        consumer.committed(partitions, CALL_LIMIT)
-                .forEach((partition, committed) -> session.history.add(new CommittedOffset(
-                        askedAt,
-                        session.now(),
-                        name,
-                        group,
-                        partition.toString(),
-                        committed == null ? -1 : committed.offset())));
+        if (!partitions.equals(unanswered)) {
+            unanswered = Set.copyOf(partitions);
+            unansweredSince = session.now();
+        }
+        Map<TopicPartition, OffsetAndMetadata> answer = consumer.committed(partitions, CALL_LIMIT);
+        unanswered = Set.of();
+        answer.forEach((partition, committed) -> session.history.add(new CommittedOffset(
+                unansweredSince,
+                session.now(),
+                name,
+                group,
+                partition.toString(),
+                committed == null ? -1 : committed.offset())));
     }
 }
