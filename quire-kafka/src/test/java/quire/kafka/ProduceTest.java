@@ -173,6 +173,17 @@ class ProduceTest {
     }
 
     @Test
+    void aProducerWhoseRefusedBatchWentToAnotherLeaderIsHeldUpOnlyOnce() {
+        node.broker.setLeader(0, JournalRow.NOBODY);
+        assertThat(write(client, ORDERS, 0, idempotent(0))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(write(client, ORDERS, 0, idempotent(2))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
     void aWriteThatArrivesWhileTheEpochIsStartingWaitsForIt() {
         node.broker.setLeader(0, JournalRow.NOBODY);
         node.broker.holdAppends(true);

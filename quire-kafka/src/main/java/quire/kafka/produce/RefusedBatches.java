@@ -11,7 +11,8 @@ import quire.model.Batches;
  *
  * <p>The engine never saw the refused batch. If the topic or the leadership arrived just after it, the engine would
  * take the next one as a new producer's first, or call it out of order, which is fatal to librdkafka. So later batches
- * are refused too, until the producer sends that one again. It may do so to another node, so the memory also fades.
+ * are refused too, until the producer goes back and sends any of them again. It goes back to its oldest unanswered batch,
+ * which needn't be the first that was refused here: another leader may have taken that one meanwhile.
  */
 final class RefusedBatches {
     private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -54,6 +55,7 @@ final class RefusedBatches {
         if (refusal != null
                 && now - refusal.atNanos() <= MEMORY_NANOS
                 && follows(Batches.baseSequence(batch), refusal.sequence())) {
+            refusals.put(key, new Refusal(Batches.baseSequence(batch), refusal.atNanos()));
             return true;
         }
         refusals.remove(key);
