@@ -15,4 +15,4 @@ One loop costs the front end 27% less at this load. We expected the engine to ga
 didn't.
 
 **Chosen.** The default is a loop for every two cores, and four at most, which suits a node that has its machine to itself.
-`clients.threads=1` is for many nodes on one machine.
+A node that finds its host crowded with other nodes gives all new connections to one loop (`LoopChooser`).

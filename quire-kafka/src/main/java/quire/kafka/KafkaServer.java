@@ -52,7 +52,7 @@ public final class KafkaServer implements AutoCloseable {
             List<ApiHandler> extraHandlers,
             @Nullable Tls tls)
             throws IOException {
-        ClientPort port = new ClientPort(config, () -> broker.standing().admitsClients(), config.restNanos());
+        ClientPort port = new ClientPort(config, broker);
         Directory directory = new Directory(broker);
         Accounts accounts = new Accounts(broker);
         TopicAdmin topics = new TopicAdmin(directory, config);

@@ -56,8 +56,8 @@ public final class Settings {
             0,
             0,
             64,
-            "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. Where many nodes"
-                    + " share a machine, one costs the least."));
+            "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. Where nodes"
+                    + " share a host with under two cores each, only one is used."));
 
     public static final Setting<Boolean> TOPICS_AUTO_CREATE = define(Setting.flag(
             "topics.auto.create",

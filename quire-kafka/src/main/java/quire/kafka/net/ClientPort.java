@@ -15,6 +15,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,9 +24,9 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.pacing.PacedIo;
@@ -44,11 +45,14 @@ public final class ClientPort {
     private final Map<EventExecutor, Loop> loops = new LinkedHashMap<>();
     private @Nullable Channel listener;
 
-    public ClientPort(KafkaConfig config, BooleanSupplier admitsClients, LongSupplier restNanos) {
+    public ClientPort(KafkaConfig config, Broker broker) {
         this.config = config;
-        this.admitsClients = admitsClients;
+        this.admitsClients = () -> broker.standing().admitsClients();
         group = new MultiThreadIoEventLoopGroup(
-                config.threads(), new DefaultThreadFactory("kafka", true), PacedIo.factory(restNanos));
+                config.threads(),
+                new ThreadPerTaskExecutor(new DefaultThreadFactory("kafka", true)),
+                new LoopChooser(broker, Runtime.getRuntime().availableProcessors()),
+                PacedIo.factory(config.restNanos()));
         allocator =
                 new PooledByteBufAllocator(true, 0, config.threads(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
         group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config)));
