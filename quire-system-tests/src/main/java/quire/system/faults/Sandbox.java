@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import quire.system.Processes;
+import quire.system.SharedCores;
 
 /**
  * Runs a campaign in private network, mount and process namespaces. However it ends, even by {@code kill -9}, the
@@ -29,6 +30,7 @@ final class Sandbox {
         command.addAll(
                 List.of("-D" + INSIDE + "=" + permitted, "-XX:+PerfDisableSharedMem", "-XX:ParallelGCThreads=4"));
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+        command.addAll(SharedCores.javaFlags());
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), FaultsCommand.class.getName()));
         command.addAll(arguments);
         return new ProcessBuilder(command);
