@@ -22,11 +22,22 @@ writes everything twice and loses a third.
 
 **Reuse** wins at every size, by 1.4 times for large flushes, and the format allows it, since a record is valid only at its
 own address. But a file can be reused only once its data has expired, which with week-long retention is not for a week;
-and a reader still holding the old file must never see it change. It is the next thing to try if large flushes limit us.
+and a reader still holding the old file must never see it change.
 
 **Direct I/O** was usually 5 to 40% faster, and took half the CPU for large flushes. We did not take it, and this is a
 judgement rather than a measurement. Splitting, replay after a kill, and consumers a second or more behind all read what
 was just written, 1 KB at a time; the page cache serves them with the machine's spare memory, where we would need a cache
 of our own within a footprint of 300 MB. The saving is 10 to 40 µs on a small flush.
 
-Reuse and direct I/O were built only in the benchmark, not in the store.
+**Reuse in the store** was tried afterwards, as a ten-line change that was never committed: up to six expired segments were
+renamed instead of deleted, and written over without padding. Six nodes shared one disk on an eight-core virtual machine,
+in `benchmarks/storage.py mix DIR --nodes 6 --rate 60000 --retention 5 --seconds 41 --partitions 30000`, twice each in turn.
+
+| | growing | reused |
+|---|---|---|
+| quiet p99, the median of the last 20 seconds' | 177 ms, 182 ms | 158 ms, 195 ms |
+| the nodes' cores | 6.0, 6.0 | 6.2, 6.0 |
+| disk used by a node | 313 MB, 277 MB | 472 MB, 476 MB |
+
+It gained nothing there, where CPU runs out before flushes do, and recovery would have had to search a reused segment's stale
+tail. A machine that is limited by its flushes might still gain. Direct I/O was built only in the benchmark.

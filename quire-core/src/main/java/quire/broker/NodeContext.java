@@ -35,7 +35,7 @@ final class NodeContext implements Surroundings {
         this.contact = new ControllerContact();
         this.window = new Window(config.windowBytes());
         this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond());
-        this.backlogReads = new BacklogReads(host.readers());
+        this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         this.turn = new Turn(host.engine(), store);
         // So that an answer meant for an earlier incarnation matches no request of this one.
         this.lastRequestId = config.self().incarnation();

@@ -57,6 +57,10 @@ final class Telemetry {
         ackLatency[Math.min(ackLatency.length - 1, Long.SIZE - Long.numberOfLeadingZeros(micros))]++;
     }
 
+    BacklogPace.Acknowledged acknowledgedSoFar() {
+        return new BacklogPace.Acknowledged(batches, bytes, ackMicros);
+    }
+
     void tookOver(long nanos) {
         takeovers++;
         takeoverNanos += nanos;

@@ -22,11 +22,11 @@ final class DataFiles {
     private final Queue<DataFile> newlySorted = new ConcurrentLinkedQueue<>();
     private final Queue<DataFile> newlyRemoved = new ConcurrentLinkedQueue<>();
     private final AtomicLong changes = new AtomicLong();
-private volatile Table table = new Table(0, new long[0], List.of());
-private volatile long nextSortedAddress;
+    private volatile Table table = new Table(0, new long[0], List.of());
+    private volatile long nextSortedAddress;
 
-/** The files as of some change. Every index entry is looked up here, and an array is far quicker than the map. */
-private record Table(long change, long[] addresses, List<DataFile> files) {}
+    /** The files as of some change. Every index entry is looked up here, and an array is far quicker than the map. */
+    private record Table(long change, long[] addresses, List<DataFile> files) {}
 
     /** The sorted files that came and stayed, and the files of either kind that went. */
     record Changes(List<DataFile> sorted, List<DataFile> removed) {}
@@ -54,7 +54,7 @@ private record Table(long change, long[] addresses, List<DataFile> files) {}
 
     void add(DataFile file) {
         DataFile replaced = byAddress.put(file.address(), file);
-changes.incrementAndGet();
+        changes.incrementAndGet();
         bytes.addAndGet(file.length() - (replaced == null ? 0 : replaced.length()));
         if (file.isSorted()) {
             newlySorted.add(file);
@@ -75,7 +75,7 @@ changes.incrementAndGet();
         if (byAddress.remove(file.address()) != null) {
             bytes.addAndGet(-file.length());
         }
-changes.incrementAndGet();
+        changes.incrementAndGet();
         version.incrementAndGet();
     }
 
@@ -84,7 +84,8 @@ changes.incrementAndGet();
         var taken = new Changes(List.copyOf(newlySorted), List.copyOf(newlyRemoved));
         newlySorted.clear();
         newlyRemoved.clear();
-        return taken; }
+        return taken;
+    }
 
     /** Whether any of these addresses is in a file that is in use, or was at the last {@link #takeChanges}. */
     boolean heldAnyOf(long fromAddress, long toAddress) {
@@ -96,23 +97,23 @@ changes.incrementAndGet();
     @Nullable
     DataFile holding(long address) {
         Table now = table();
-int found = Arrays.binarySearch(now.addresses, address);
-int floor = found >= 0 ? found : -found - 2;
-return floor >= 0 && address < now.files.get(floor).end() ? now.files.get(floor) : null;
-}
+        int found = Arrays.binarySearch(now.addresses, address);
+        int floor = found >= 0 ? found : -found - 2;
+        return floor >= 0 && address < now.files.get(floor).end() ? now.files.get(floor) : null;
+    }
 
-private Table table() {
-long change = changes.get();
-Table now = table;
-if (now.change != change) {
-List<DataFile> files = new ArrayList<>(byAddress.values());
-long[] addresses = new long[files.size()];
-Arrays.setAll(addresses, i -> files.get(i).address());
-now = new Table(change, addresses, files);
-table = now;
-}
-return now;
-}
+    private Table table() {
+        long change = changes.get();
+        Table now = table;
+        if (now.change != change) {
+            List<DataFile> files = new ArrayList<>(byAddress.values());
+            long[] addresses = new long[files.size()];
+            Arrays.setAll(addresses, i -> files.get(i).address());
+            now = new Table(change, addresses, files);
+            table = now;
+        }
+        return now;
+    }
 
     /** A live view: segments, then sorted files, each oldest first. */
     Collection<DataFile> all() {

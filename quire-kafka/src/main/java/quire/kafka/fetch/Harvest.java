@@ -96,7 +96,8 @@ final class Harvest implements IntFunction<ByteBuffer> {
 
     CompletableFuture<List<DiskRead>> readFromDisk() {
         usedDisk = true;
-        if (memory.isExhausted()) {
+        // Reads hold their memory while they queue, so a crowd of them must leave some for consumers that keep up.
+        if (memory.isScarce()) {
             outOfMemory = true;
             leftSomeBehind = true;
             backlogs.clear();
