@@ -39,3 +39,8 @@ store took 372 to 423 ms.
 
 On a 1,500 MB file system whose last byte was then taken by another process, the store drew on its reserve, freed space and
 went on at 71,000 of the 80,000 batches a second offered. Being short of space made it split eagerly, which added 26%.
+
+**The storage thread** takes 14 to 17% of a core for 110 MB/s of log in a real node. A profile gave 28% of that to index merges,
+21% to splitting, 20% to surveys, 18% to tables of contents and 10% to checkpoints. It also put 27% inside
+`DataFiles.holding`, so commit bdf0094 looked addresses up in an array instead of a skip list. The same run then took 17 to 19%,
+so that was taken out again.

@@ -1,7 +1,5 @@
 package quire.storage;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +19,7 @@ final class DataFiles {
     private final AtomicLong bytes = new AtomicLong();
     private final Queue<DataFile> newlySorted = new ConcurrentLinkedQueue<>();
     private final Queue<DataFile> newlyRemoved = new ConcurrentLinkedQueue<>();
-    private final AtomicLong changes = new AtomicLong();
-    private volatile Table table = new Table(0, new long[0], List.of());
     private volatile long nextSortedAddress;
-
-    /** The files as of some change. Every index entry is looked up here, and an array is far quicker than the map. */
-    private record Table(long change, long[] addresses, List<DataFile> files) {}
 
     /** The sorted files that came and stayed, and the files of either kind that went. */
     record Changes(List<DataFile> sorted, List<DataFile> removed) {}
@@ -54,7 +47,6 @@ final class DataFiles {
 
     void add(DataFile file) {
         DataFile replaced = byAddress.put(file.address(), file);
-        changes.incrementAndGet();
         bytes.addAndGet(file.length() - (replaced == null ? 0 : replaced.length()));
         if (file.isSorted()) {
             newlySorted.add(file);
@@ -75,16 +67,15 @@ final class DataFiles {
         if (byAddress.remove(file.address()) != null) {
             bytes.addAndGet(-file.length());
         }
-        changes.incrementAndGet();
         version.incrementAndGet();
     }
 
     /** Since the last call. For the background thread. */
     Changes takeChanges() {
-        var taken = new Changes(List.copyOf(newlySorted), List.copyOf(newlyRemoved));
+        var changes = new Changes(List.copyOf(newlySorted), List.copyOf(newlyRemoved));
         newlySorted.clear();
         newlyRemoved.clear();
-        return taken;
+        return changes;
     }
 
     /** Whether any of these addresses is in a file that is in use, or was at the last {@link #takeChanges}. */
@@ -96,23 +87,8 @@ final class DataFiles {
 
     @Nullable
     DataFile holding(long address) {
-        Table now = table();
-        int found = Arrays.binarySearch(now.addresses, address);
-        int floor = found >= 0 ? found : -found - 2;
-        return floor >= 0 && address < now.files.get(floor).end() ? now.files.get(floor) : null;
-    }
-
-    private Table table() {
-        long change = changes.get();
-        Table now = table;
-        if (now.change != change) {
-            List<DataFile> files = new ArrayList<>(byAddress.values());
-            long[] addresses = new long[files.size()];
-            Arrays.setAll(addresses, i -> files.get(i).address());
-            now = new Table(change, addresses, files);
-            table = now;
-        }
-        return now;
+        Map.Entry<Long, DataFile> floor = byAddress.floorEntry(address);
+        return floor != null && address < floor.getValue().end() ? floor.getValue() : null;
     }
 
     /** A live view: segments, then sorted files, each oldest first. */
