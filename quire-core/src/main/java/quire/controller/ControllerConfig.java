@@ -1,7 +1,7 @@
 package quire.controller;
 
 /**
- * @param journals the least number of journals to spread partitions over, however few the nodes
+ * @param journals how many journals to spread partitions over, or 0 to go by the number of nodes
  * @param journalsPerNode how many journals each node should lead, once there are partitions enough
  * @param silenceMillis how long a node may be silent before its journals are moved
  * @param graceMillis how long a node may be gone before its replicas are rebuilt elsewhere
@@ -14,6 +14,6 @@ public record ControllerConfig(int journals, int journalsPerNode, long silenceMi
     }
 
     int journalsWanted(int nodes) {
-        return Math.max(journals, journalsPerNode * nodes);
+        return journals > 0 ? journals : journalsPerNode * nodes;
     }
 }
