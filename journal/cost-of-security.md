@@ -6,27 +6,28 @@ aren't.
 ## 30,000 tenants, each logged in
 
 `benchmarks/tenants`: 4 nodes, and for each tenant one partition, a producer and a consumer, so 60,000 connections. Then
-20,000 messages a second. One run each.
+20,000 messages a second. The first secure run was starved of CPU, so it was repeated, on the topics that it had made.
 
-| | open | TLS 1.3 and SCRAM-SHA-256 |
-|---|---|---|
-| the machine's load average | 22–27 | 70–79 |
-| until all were connected | 18 s | 72 s |
-| the nodes' CPU until then | 75 s | 275 s |
-| acknowledged and verified | all 600,496 | all 600,450 |
-| requests a second | 25,400 | 17,400 |
-| the nodes' cores | 5.4 | 3.9 |
-| quiet tenants' p99 to the acknowledgement, by shard | 19–20 ms | 651–946 ms |
-| longest stall | 0.13 s | 8.6 s |
+| | open | TLS 1.3 and SCRAM-SHA-256 | the same, again |
+|---|---|---|---|
+| the machine's load average, start and end | 27, 22 | 79, 70 | 180, 79 |
+| until all were connected | 18 s | 72 s | 82 s |
+| the nodes' CPU until then | 75 s | 275 s | 316 s |
+| acknowledged and verified | all 600,496 | all 600,450 | all 570,382 |
+| requests a second | 25,400 | 17,400 | 25,000 |
+| the nodes' cores | 5.4 | 3.9 | 5.4 |
+| quiet tenants' p99 to the acknowledgement, by shard | 19–20 ms | 651–946 ms | 36–46 ms |
+| longest stall | 0.13 s | 8.6 s | 0.12 s |
 
-**A handshake and login cost a node about 3.3 ms of CPU.** Importing the tenants took 85 s and 160 s of the command's
+**A handshake and login cost a node 3.3 to 4.0 ms of CPU.** Importing the tenants took 85 s and 160 s of the command's
 CPU, which derives two keys for each.
 
-**The cost of TLS for a message is not established.** A request took 0.21 ms of the nodes' CPU in the open and 0.22 ms
-with TLS, but the secure run was starved, so its batches were larger. It missed the latency limits, and the generator
-reported itself the bottleneck. Its long stall came after two journals changed leader. That sends some 1,500 connections
-each to log in on another node, which is the likely cause, and would make a failover slower with security than without.
-Both want measuring on a quiet machine.
+**At this rate, TLS's cost for messages is lost in the noise**: 0.21 ms of the nodes' CPU for a request in the open, and
+0.22 ms with TLS. At 20 MB/s that says little about its cost for bulk.
+
+The first secure run missed the latency limits, and the generator reported itself the bottleneck. Its long stall came
+after two journals changed leader. That sends some 1,500 connections each to log in on another node, which is the likely
+cause, and would make a failover slower with security than without. That wants measuring on a quiet machine.
 
 ## A storm of logins
 
