@@ -5,7 +5,7 @@ The [vote gate](controller-vote-gate.md) needs a question of its own on the quor
 every message, and a leader that can take back an acknowledgement. Over gRPC that means wrapping the server, the client
 and the appender, and adding a service. Ratis lets us supply the transport instead, and ours is a frame, a blocking
 socket and a pool. Mutual TLS will be a change of socket factory in `QuorumPort` and `Links`. The price is our own
-appender, `FollowerFeed`, with one request in flight per follower, and a second reader of Ratis's log format.
+appender, `VoterFeed`, with one request in flight per follower, and a second reader of Ratis's log format.
 
 We didn't build the gate over gRPC. For scale, here is stock Ratis on gRPC with the same election timeouts, an empty state
 machine and no gate. Three voters, each its own JVM with `-Xmx512m`, on a shared 32-core machine with a load near 50:

@@ -64,7 +64,7 @@ later term at an index that it had committed, sets its files aside and is rebuil
 ## Reads
 Ratis's linearizable read sends no heartbeats if the commit index hasn't moved since the last read
 (`ReadIndexHeartbeats.addAppendEntriesListener`), so a deposed leader would confirm itself. We found this by reading it.
-`Leadership` waits instead for a majority to accept a request sent after the call. Those requests pass the gate like any
+`QuorumLeadership` waits instead for a majority to accept a request sent after the call. Those requests pass the gate like any
 append.
 
 ## Damaged files (`VoterDisk`)

@@ -69,7 +69,7 @@ final class Checkpointer {
     }
 
     /** A whole checkpoint costs as much as all partitions, so after a mere crash the old pair of files goes on. */
-    void goOnFrom(Recovery recovery) {
+    void goOnFrom(DiskRecovery recovery) {
         parts.files().takeChanges();
         CheckpointFiles.Newest sound = recovery.soundCheckpoints();
         if (sound == null) {

@@ -94,7 +94,7 @@ final class Contents {
     EntryList scan(DataFile file, long endAddress) throws IOException {
         EntryList entries = new EntryList();
         long validBytes = 0;
-        RecordScanner scanner = new RecordScanner(parts.disk(), file, file.address(), endAddress);
+        LogRecordScanner scanner = new LogRecordScanner(parts.disk(), file, file.address(), endAddress);
         for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
             validBytes += record.length();
             if (record.holdsBatch()) {

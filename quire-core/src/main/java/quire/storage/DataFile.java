@@ -66,7 +66,7 @@ final class DataFile {
         length = endAddress - address;
     }
 
-    /** A damaged file is split as soon as may be. That leaves holes in the index, which the {@link Audit} reports. */
+    /** A damaged file is split as soon as may be. That leaves holes in the index, which the {@link HoleAudit} reports. */
     void markDamaged() {
         damaged = true;
     }

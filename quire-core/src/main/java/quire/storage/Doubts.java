@@ -8,7 +8,7 @@ final class Doubts {
     /** The order is part of the checkpoint's format. */
     enum Level {
         NONE,
-        /** Batches may have been lost with their index entries. The {@link Audit} finds out which. */
+        /** Batches may have been lost with their index entries. The {@link HoleAudit} finds out which. */
         HOLES,
         /** Entries were lost, though their batches may be here. An {@link IndexRebuild} restores them. */
         INDEX_INCOMPLETE

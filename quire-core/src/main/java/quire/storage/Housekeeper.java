@@ -18,7 +18,7 @@ final class Housekeeper {
     private final SpaceGauge gauge;
     private final Reclaimer reclaimer;
     private final IndexRebuild rebuild;
-    private final Audit audit;
+    private final HoleAudit audit;
     private final Scrubber scrubber;
     private final AtomicBoolean busy = new AtomicBoolean();
     private volatile Outlook latest;
@@ -32,7 +32,7 @@ final class Housekeeper {
         this.gauge = new SpaceGauge(parts, reserve, contents);
         this.reclaimer = new Reclaimer(parts, contents, gauge, log, random);
         this.rebuild = new IndexRebuild(parts, contents);
-        this.audit = new Audit(parts);
+        this.audit = new HoleAudit(parts);
         this.scrubber = new Scrubber(parts);
         this.current = new Outlook(0, 0, 0, Set.of(), 0, 0);
         this.latest = current;

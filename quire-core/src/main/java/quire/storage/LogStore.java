@@ -39,7 +39,7 @@ public final class LogStore implements Store {
             throws IOException {
         long startNanos = System.nanoTime();
         try {
-            Recovery recovery = new Recovery(disk, config.nodeId());
+            DiskRecovery recovery = new DiskRecovery(disk, config.nodeId());
             recovery.identity().requireNode(config.nodeId(), disk);
             for (String loss : recovery.losses()) {
                 LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
@@ -64,7 +64,7 @@ public final class LogStore implements Store {
     }
 
     private LogStore(
-            Reserve disk, StoreConfig config, StoreThreads threads, RandomGenerator random, Recovery recovery) {
+            Reserve disk, StoreConfig config, StoreThreads threads, RandomGenerator random, DiskRecovery recovery) {
         this.random = random;
         Health health = new Health(threads.engine());
         Liveness liveness = new Liveness(recovery.files());

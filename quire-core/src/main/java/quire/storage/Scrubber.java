@@ -57,7 +57,7 @@ final class Scrubber {
         long end = !isInUse ? 0 : file.isSorted() ? file.end() : Math.min(file.end(), outlook.flushedAddress());
         long from = Math.max(address, file.address());
         address = from;
-        RecordScanner scanner = new RecordScanner(parts.disk(), file, from, end);
+        LogRecordScanner scanner = new LogRecordScanner(parts.disk(), file, from, end);
         while (address < end && address - from < stepBytes) {
             LogRecord record = scanner.next();
             long validFrom = record == null ? end : record.address();

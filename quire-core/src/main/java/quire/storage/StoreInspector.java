@@ -34,19 +34,19 @@ public final class StoreInspector {
             int nodeId, long clusterId, List<Journal> journals, long checkedBytes, List<String> problems) {}
 
     private final Disk disk;
-    private final Recovery recovery;
+    private final DiskRecovery recovery;
     private final Map<Integer, Holdings> replicas = new HashMap<>();
 
     public StoreInspector(Disk disk) throws IOException {
         this.disk = disk;
-        this.recovery = new Recovery(disk, -1);
+        this.recovery = new DiskRecovery(disk, -1);
         recovery.tails().forEach(tail -> replicas.put(tail.holdings().key(), tail.holdings()));
     }
 
     /** Every valid record, in the order of the files. */
     public void dump(Consumer<Item> out) throws IOException {
         for (DataFile file : recovery.files().all()) {
-            RecordScanner scanner = new RecordScanner(disk, file, file.address(), file.end());
+            LogRecordScanner scanner = new LogRecordScanner(disk, file, file.address(), file.end());
             for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
                 Holdings replica = replicas.get(record.replica());
                 out.accept(new Item(
@@ -108,7 +108,7 @@ public final class StoreInspector {
     }
 
     private void verify(DataFile file, List<String> problems) throws IOException {
-        RecordScanner scanner = new RecordScanner(disk, file, file.address(), file.end());
+        LogRecordScanner scanner = new LogRecordScanner(disk, file, file.address(), file.end());
         for (long address = file.address(); address < file.end(); ) {
             LogRecord record = scanner.next();
             long validFrom = record == null ? file.end() : record.address();

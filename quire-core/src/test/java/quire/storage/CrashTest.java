@@ -55,7 +55,7 @@ class CrashTest {
     @Test
     void aCheckpointMayBeCutShortAnywhere() throws IOException {
         Workload finished = crashAtEveryStep(workload -> workload.run(150), Workload::settle);
-        assertThat(new Recovery(finished.disk(), 1).replayedBytes()).isZero();
+        assertThat(new DiskRecovery(finished.disk(), 1).replayedBytes()).isZero();
     }
 
     @Test

@@ -24,7 +24,7 @@ import quire.kafka.query.ClusterApis;
 import quire.kafka.query.MetadataApi;
 import quire.kafka.query.OffsetApis;
 import quire.kafka.quota.Accounts;
-import quire.kafka.quota.Allowance;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.quota.GroupQuota;
 import quire.security.Tls;
 
@@ -84,7 +84,7 @@ public final class KafkaServer implements AutoCloseable {
     }
 
     private static Visitor.Reception trusting(Routes routes, Accounts accounts) {
-        return _ -> new Visitor.Trusted(routes, new Allowance(accounts));
+        return _ -> new Visitor.Trusted(routes, new ConnectionAllowance(accounts));
     }
 
     public Accounts accounts() {

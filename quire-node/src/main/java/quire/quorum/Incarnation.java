@@ -192,12 +192,12 @@ final class Incarnation implements AutoCloseable {
 
         @Override
         public LogAppender newLogAppender(RaftServer.Division leader, LeaderState state, FollowerInfo follower) {
-            Leadership leadership = machine.leadership();
+            QuorumLeadership leadership = machine.leadership();
             if (leadership == null || leadership.state() != state) {
-                leadership = new Leadership(leader, state, keeper.stamps());
+                leadership = new QuorumLeadership(leader, state, keeper.stamps());
                 machine.elected(leadership);
             }
-            FollowerFeed feed = new FollowerFeed(leadership, follower, outbound, trouble);
+            VoterFeed feed = new VoterFeed(leadership, follower, outbound, trouble);
             leadership.add(feed);
             return feed;
         }

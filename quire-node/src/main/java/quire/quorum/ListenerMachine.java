@@ -37,7 +37,7 @@ final class ListenerMachine extends BaseStateMachine {
     private final Gatekeeper keeper;
     private final Trouble trouble;
     private volatile LogEnd latestSnapshot = LogEnd.NONE;
-    private volatile @Nullable Leadership leadership;
+    private volatile @Nullable QuorumLeadership leadership;
     private volatile boolean installing;
     private long bytesUntilSnapshot = MIN_BYTES_BETWEEN_SNAPSHOTS;
 
@@ -49,11 +49,11 @@ final class ListenerMachine extends BaseStateMachine {
     }
 
     @Nullable
-    Leadership leadership() {
+    QuorumLeadership leadership() {
         return leadership;
     }
 
-    void elected(Leadership won) {
+    void elected(QuorumLeadership won) {
         leadership = won;
     }
 
@@ -137,7 +137,7 @@ final class ListenerMachine extends BaseStateMachine {
     public void notifyTermIndexUpdated(long term, long index) {
         super.notifyTermIndexUpdated(term, index);
         bytesUntilSnapshot -= ENTRY_OVERHEAD_BYTES;
-        Leadership current = leadership;
+        QuorumLeadership current = leadership;
         if (current != null) {
             current.completeConfirmations();
         }
@@ -164,7 +164,7 @@ final class ListenerMachine extends BaseStateMachine {
 
     @Override
     public void notifyLeaderReady() {
-        Leadership current = leadership;
+        QuorumLeadership current = leadership;
         if (current != null && !current.hasEnded()) {
             listener.leading(new Proposer(current), keeper.clusterId());
         }
@@ -176,7 +176,7 @@ final class ListenerMachine extends BaseStateMachine {
     }
 
     void endLeadership() {
-        Leadership current = leadership;
+        QuorumLeadership current = leadership;
         if (current != null) {
             current.end();
         }

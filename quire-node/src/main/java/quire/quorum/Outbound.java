@@ -106,7 +106,7 @@ final class Outbound implements RaftServerRpc {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
-        throw new UnsupportedOperationException("An acknowledgement needs its stamp, so FollowerFeed uses call()");
+        throw new UnsupportedOperationException("An acknowledgement needs its stamp, so VoterFeed uses call()");
     }
 
     @Override

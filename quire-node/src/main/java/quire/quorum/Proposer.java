@@ -36,7 +36,7 @@ final class Proposer {
     private static final long STALLED_AFTER_MILLIS = 5000;
     private static final long HANDOVER_MILLIS = 1000;
 
-    private final Leadership leadership;
+    private final QuorumLeadership leadership;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final Map<CompletableFuture<Void>, Timestamp> unanswered = new ConcurrentHashMap<>();
@@ -45,7 +45,7 @@ final class Proposer {
 
     private volatile Timestamp lastCommit = Timestamp.currentTime();
 
-    Proposer(Leadership leadership) {
+    Proposer(QuorumLeadership leadership) {
         this.leadership = leadership;
         this.division = leadership.division();
         leadership.onEnd(() -> {
@@ -54,7 +54,7 @@ final class Proposer {
         });
     }
 
-    Leadership leadership() {
+    QuorumLeadership leadership() {
         return leadership;
     }
 

@@ -43,7 +43,7 @@ final class SerialListener {
 
     synchronized void leading(Proposer proposer, long clusterId) {
         announceEnd();
-        Leadership leadership = proposer.leadership();
+        QuorumLeadership leadership = proposer.leadership();
         announced = proposer;
         // Ratis ends a term while holding its lock, and the listener may block.
         leadership.onEnd(

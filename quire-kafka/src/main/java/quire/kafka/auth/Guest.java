@@ -17,7 +17,7 @@ import quire.kafka.net.Codec;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Routes;
 import quire.kafka.net.Visitor;
-import quire.kafka.quota.Allowance;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Login;
 import quire.security.Audit;
 import quire.security.Logins;
@@ -33,14 +33,14 @@ final class Guest implements Visitor {
 
     private final Lobby lobby;
     private final InetAddress from;
-    private final Allowance allowance;
+    private final ConnectionAllowance allowance;
     private @Nullable Conversation conversation;
     private @Nullable Login login;
     private Caller caller = Caller.NOBODY;
     private int secondsWaited;
     private boolean gone;
 
-    Guest(Lobby lobby, InetAddress from, Allowance allowance) {
+    Guest(Lobby lobby, InetAddress from, ConnectionAllowance allowance) {
         this.lobby = lobby;
         this.from = from;
         this.allowance = allowance;
@@ -57,7 +57,7 @@ final class Guest implements Visitor {
     }
 
     @Override
-    public Allowance allowance() {
+    public ConnectionAllowance allowance() {
         return allowance;
     }
 

@@ -16,7 +16,7 @@ import quire.kafka.net.Route;
 import quire.kafka.net.Routes;
 import quire.kafka.net.Visitor;
 import quire.kafka.quota.Accounts;
-import quire.kafka.quota.Allowance;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Tenants;
 import quire.security.Logins;
 import quire.security.Tls;
@@ -58,7 +58,7 @@ public final class Lobby implements Visitor.Reception {
             return null;
         }
         channel.pipeline().addLast(tls.acceptClient());
-        return new Guest(this, from.getAddress(), new Allowance(accounts));
+        return new Guest(this, from.getAddress(), new ConnectionAllowance(accounts));
     }
 
     private synchronized boolean enter(InetAddress from) {

@@ -17,7 +17,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.kafka.quota.Allowance;
+import quire.kafka.quota.ConnectionAllowance;
 
 /** One client. Starts its requests in order, without waiting for their answers, and stops reading when it can't. */
 final class Connection extends ChannelInboundHandlerAdapter {
@@ -53,7 +53,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final Loop loop;
     final InetSocketAddress client;
     final Visitor visitor;
-    final Allowance allowance;
+    final ConnectionAllowance allowance;
     private final SocketChannel channel;
 
     private final Inbox inbox;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.RequestContext;
-import quire.kafka.quota.Allowance;
+import quire.kafka.quota.ConnectionAllowance;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class Exchange {
@@ -46,7 +46,7 @@ public final class Exchange {
         return connection.visitor;
     }
 
-    public Allowance allowance() {
+    public ConnectionAllowance allowance() {
         return connection.allowance;
     }
 

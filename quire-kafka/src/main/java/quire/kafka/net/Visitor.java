@@ -3,7 +3,7 @@ package quire.kafka.net;
 import io.netty.channel.Channel;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
-import quire.kafka.quota.Allowance;
+import quire.kafka.quota.ConnectionAllowance;
 
 /** What the port knows of whoever is on one connection. For the connection's loop only. */
 public interface Visitor {
@@ -12,7 +12,7 @@ public interface Visitor {
     /** What it may ask just now. */
     Routes routes();
 
-    Allowance allowance();
+    ConnectionAllowance allowance();
 
     /** Asked about once a second. */
     default boolean mustLeave() {
@@ -29,7 +29,7 @@ public interface Visitor {
     }
 
     /** While authentication is off. */
-    record Trusted(Routes routes, Allowance allowance) implements Visitor {
+    record Trusted(Routes routes, ConnectionAllowance allowance) implements Visitor {
         @Override
         public Caller caller() {
             return Caller.ANYONE;

@@ -16,7 +16,7 @@ import quire.partition.JournalState;
  * Works out what a disk holds: the newest checkpoint, then the log after it, as far as that is whole. It only reads, so
  * inspection uses it too; {@link #secure} and {@link #tidy} make the changes that opening a store needs.
  */
-final class Recovery {
+final class DiskRecovery {
     static final String SET_ASIDE = "set-aside-";
 
     private final Disk disk;
@@ -33,7 +33,7 @@ final class Recovery {
     private long freshAddress;
 
     /** @param nodeId for a disk that doesn't say whose it is */
-    Recovery(Disk disk, int nodeId) throws IOException {
+    DiskRecovery(Disk disk, int nodeId) throws IOException {
         this.disk = disk;
         this.listing = disk.list();
         listing.forEach((name, length) -> {
@@ -59,7 +59,7 @@ final class Recovery {
         Identity identity = Identity.of(nodeId, 0);
         for (DataFile file : onDisk.values()) {
             long end = Math.min(file.end(), file.address() + 1024);
-            LogRecord first = new RecordScanner(disk, file, file.address(), end).next();
+            LogRecord first = new LogRecordScanner(disk, file, file.address(), end).next();
             if (first != null && first.kind() == LogRecord.Kind.IDENTITY && identity.clusterId() == 0) {
                 identity = Identity.read(first.body());
             }
@@ -119,7 +119,7 @@ final class Recovery {
     private void replaySegment(DataFile segment) throws IOException {
         long before = replayedTo;
         long from = Math.max(segment.address(), checkpoint.logAddress());
-        RecordScanner scanner = new RecordScanner(disk, segment, from, segment.end());
+        LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, segment.end());
         for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
             provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
             if (record.address() == replayedTo) {

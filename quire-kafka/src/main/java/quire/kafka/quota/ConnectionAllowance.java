@@ -9,7 +9,7 @@ import quire.model.Topic;
  * Charges one connection's traffic, and says how long its next request must wait. Bytes are charged to the topic's
  * tenant, whoever sends them; requests and the connection itself, to the tenant that logged in.
  */
-public final class Allowance {
+public final class ConnectionAllowance {
     private final Accounts accounts;
     private @Nullable Account own;
 
@@ -18,7 +18,7 @@ public final class Allowance {
 
     private @Nullable Account reader;
 
-    public Allowance(Accounts accounts) {
+    public ConnectionAllowance(Accounts accounts) {
         this.accounts = accounts;
     }
 

@@ -6,7 +6,7 @@ import java.nio.file.NoSuchFileException;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a data file's valid records in order, stepping over whatever lies between them. */
-final class RecordScanner {
+final class LogRecordScanner {
     private static final int WINDOW_BYTES = 1 << 20;
 
     private final Disk disk;
@@ -16,7 +16,7 @@ final class RecordScanner {
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowAddress;
 
-    RecordScanner(Disk disk, DataFile file, long fromAddress, long endAddress) {
+    LogRecordScanner(Disk disk, DataFile file, long fromAddress, long endAddress) {
         this.disk = disk;
         this.file = file;
         this.address = fromAddress;

@@ -11,7 +11,7 @@ import quire.partition.Partition;
  * After batches were lost along with their index entries, walks every partition to find and report the holes, and then
  * walks those with holes again, now and then, until all are mended.
  */
-final class Audit {
+final class HoleAudit {
     private static final long REPEAT_MILLIS = 10_000;
 
     private static final class Walk {
@@ -34,7 +34,7 @@ final class Audit {
     /** Copies that await an install aren't in any state yet, so their holes can be found only by a later audit. */
     private boolean sawTransfer;
 
-    Audit(StoreParts parts) {
+    HoleAudit(StoreParts parts) {
         this.parts = parts;
     }
 

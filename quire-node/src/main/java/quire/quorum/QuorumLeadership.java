@@ -23,7 +23,7 @@ import org.apache.ratis.util.Timestamp;
  * <p>It confirms leadership itself because Ratis's linearizable read skips its heartbeats when the commit index hasn't
  * moved since the last read, and so answers for a leader that has been deposed.
  */
-final class Leadership {
+final class QuorumLeadership {
     /** What held just before a request was sent. */
     record Attempt(Stamps.Round round, long confirmationsAsked) {}
 
@@ -38,7 +38,7 @@ final class Leadership {
     private final Stamps stamps;
     private final long term;
     private final Timestamp began = Timestamp.currentTime();
-    private final List<FollowerFeed> feeds = new CopyOnWriteArrayList<>();
+    private final List<VoterFeed> feeds = new CopyOnWriteArrayList<>();
     private final Queue<Confirmation> confirmations = new ConcurrentLinkedQueue<>();
     private final AtomicLong confirmationsAsked = new AtomicLong();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -50,7 +50,7 @@ final class Leadership {
     private long lastFlushed;
     private Timestamp keptUp = began;
 
-    Leadership(RaftServer.Division division, LeaderState state, Stamps stamps) {
+    QuorumLeadership(RaftServer.Division division, LeaderState state, Stamps stamps) {
         this.division = division;
         this.state = state;
         this.stamps = stamps;
@@ -70,7 +70,7 @@ final class Leadership {
         return term;
     }
 
-    void add(FollowerFeed feed) {
+    void add(VoterFeed feed) {
         feeds.add(feed);
     }
 
@@ -79,7 +79,7 @@ final class Leadership {
     }
 
     /** The follower accepted this term, and has flushed our log up to {@code matchIndex}. */
-    void followed(FollowerFeed feed, Attempt attempt, long stamp, long matchIndex) {
+    void followed(VoterFeed feed, Attempt attempt, long stamp, long matchIndex) {
         boolean advanced = false;
         synchronized (division) {
             if (!round.counts(feed.voter(), stamp)) {
@@ -103,7 +103,7 @@ final class Leadership {
     /** Some voter has restarted. Any acknowledgement so far may have been forgotten, so ask for them all again. */
     private void beginRound() {
         round = stamps.beginRound();
-        for (FollowerFeed feed : feeds) {
+        for (VoterFeed feed : feeds) {
             // Ratis's only way to lower a match index.
             feed.getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
             feed.notifyLogAppender();
@@ -116,7 +116,7 @@ final class Leadership {
                 division.getRaftLog().getLastCommittedIndex(),
                 new CompletableFuture<>());
         confirmations.add(confirmation);
-        feeds.forEach(FollowerFeed::notifyLogAppender);
+        feeds.forEach(VoterFeed::notifyLogAppender);
         completeConfirmations();
         return confirmation.done();
     }
@@ -168,7 +168,7 @@ final class Leadership {
     Optional<FollowerInfo> heir(IntPredicate eligible) {
         return feeds.stream()
                 .filter(feed -> eligible.test(feed.voter()) && silentMillis(feed) < HANDOVER_FRESH_MILLIS)
-                .map(FollowerFeed::getFollower)
+                .map(VoterFeed::getFollower)
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
     }
 
@@ -189,7 +189,7 @@ final class Leadership {
         return feeds.size() / 2;
     }
 
-    private static long silentMillis(FollowerFeed feed) {
+    private static long silentMillis(VoterFeed feed) {
         return feed.getFollower().getLastRpcResponseTime().elapsedTimeMs();
     }
 }

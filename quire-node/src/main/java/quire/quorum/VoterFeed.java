@@ -28,13 +28,13 @@ import org.slf4j.LoggerFactory;
  * Sends the leader's log to one follower, a request at a time. It replaces Ratis's own appenders, which assume that a
  * follower never loses what it has acknowledged.
  */
-final class FollowerFeed extends LogAppenderBase {
-    private static final Logger LOG = LoggerFactory.getLogger(FollowerFeed.class);
+final class VoterFeed extends LogAppenderBase {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterFeed.class);
     private static final long HEARTBEAT_MILLIS = 125;
     private static final long RETRY_MILLIS = 50;
     private static final int BATCH_BYTES = 1 << 20;
 
-    private final Leadership leadership;
+    private final QuorumLeadership leadership;
     private final Outbound outbound;
     private final Trouble trouble;
     private final int voter;
@@ -42,7 +42,7 @@ final class FollowerFeed extends LogAppenderBase {
     private long nextIndex;
     private boolean answering = true;
 
-    FollowerFeed(Leadership leadership, FollowerInfo follower, Outbound outbound, Trouble trouble) {
+    VoterFeed(QuorumLeadership leadership, FollowerInfo follower, Outbound outbound, Trouble trouble) {
         super(leadership.division(), leadership.state(), follower);
         this.leadership = leadership;
         this.outbound = outbound;
@@ -91,7 +91,7 @@ final class FollowerFeed extends LogAppenderBase {
             sendSnapshot();
             return true;
         }
-        Leadership.Attempt attempt = leadership.attempt();
+        QuorumLeadership.Attempt attempt = leadership.attempt();
         List<LogEntryProto> entries = nextBatch();
         long lastIndex = nextIndex + entries.size() - 1;
         AppendEntriesRequestProto request = getLeaderState()
