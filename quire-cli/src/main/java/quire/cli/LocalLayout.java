@@ -29,10 +29,8 @@ import quire.model.Address;
  *
  * @param controllers nodes 1 up to this founded the cluster
  * @param port node 1's; each later node's is four higher
- * @param javaOptions for each node, ahead of {@code JAVA_OPTS}
  */
-public record LocalLayout(
-        Path dir, int nodes, int controllers, int port, Map<String, String> settings, String javaOptions) {
+public record LocalLayout(Path dir, int nodes, int controllers, int port, Map<String, String> settings) {
     static final String DEFAULT_DIR = ".quire";
     static final int HIGHEST_PORT = 65_535;
 
@@ -54,9 +52,9 @@ public record LocalLayout(
         settings = Map.copyOf(settings);
     }
 
-    /** With default settings and the default heap. */
+    /** With default settings. */
     public static LocalLayout of(Path dir, int nodes, int port) {
-        return new LocalLayout(dir, nodes, nodes >= 5 ? 5 : 3, port, Map.of(), "");
+        return new LocalLayout(dir, nodes, nodes >= 5 ? 5 : 3, port, Map.of());
     }
 
     /** The same on ports that are free now, and below those that the system hands to outgoing connections. */
@@ -76,17 +74,12 @@ public record LocalLayout(
     public LocalLayout setAll(Map<String, String> overrides) {
         var merged = new TreeMap<>(settings);
         merged.putAll(overrides);
-        return new LocalLayout(dir, nodes, controllers, port, merged, javaOptions);
-    }
-
-    /** @param options such as {@code -Xmx512m} */
-    public LocalLayout withJavaOptions(String options) {
-        return new LocalLayout(dir, nodes, controllers, port, settings, options);
+        return new LocalLayout(dir, nodes, controllers, port, merged);
     }
 
     /** The same cluster with more nodes, or fewer. */
     public LocalLayout withNodes(int count) {
-        return new LocalLayout(dir, count, controllers, port, settings, javaOptions);
+        return new LocalLayout(dir, count, controllers, port, settings);
     }
 
     public List<Integer> ids() {
@@ -129,8 +122,7 @@ public record LocalLayout(
 
     void write() throws IOException {
         var properties = new Properties();
-        properties.putAll(Map.of(
-                "nodes", "" + nodes, "controllers", "" + controllers, "port", "" + port, "java.options", javaOptions));
+        properties.putAll(Map.of("nodes", "" + nodes, "controllers", "" + controllers, "port", "" + port));
         settings.forEach((key, value) -> properties.put(SETTING_PREFIX + key, value));
         Files.createDirectories(dir);
         try (Writer writer = Files.newBufferedWriter(dir.resolve(FILE))) {
@@ -155,8 +147,7 @@ public record LocalLayout(
                     Integer.parseInt(properties.getProperty("nodes")),
                     Integer.parseInt(properties.getProperty("controllers")),
                     Integer.parseInt(properties.getProperty("port")),
-                    settings,
-                    properties.getProperty("java.options", "")));
+                    settings));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (IllegalArgumentException e) {

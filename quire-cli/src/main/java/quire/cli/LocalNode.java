@@ -76,11 +76,7 @@ public final class LocalNode {
     private String javaOptions() {
         int cores = Runtime.getRuntime().availableProcessors();
         int share = Math.max(2, cores / layout.nodes());
-        return String.join(
-                " ",
-                "-XX:ActiveProcessorCount=" + share,
-                layout.javaOptions(),
-                System.getenv().getOrDefault("JAVA_OPTS", ""));
+        return "-XX:ActiveProcessorCount=" + share + " " + System.getenv().getOrDefault("JAVA_OPTS", "");
     }
 
     public boolean isRunning() {

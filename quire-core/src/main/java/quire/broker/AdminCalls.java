@@ -18,7 +18,7 @@ import quire.model.Ticks;
 /** This node's requests to the controller: sent again when it changes, answered once the local metadata shows them. */
 final class AdminCalls {
     private static final int REPEAT_TICKS = 2 * Ticks.PER_SECOND;
-    private static final int SYNC_TIMEOUT_MILLIS = 2000;
+    private static final int SYNC_TIMEOUT_MILLIS = 1000;
 
     private static final class Call {
         final AdminRequest request;
@@ -69,7 +69,7 @@ final class AdminCalls {
         syncing = true;
         List<CompletableFuture<Boolean>> served = List.copyOf(nextSync);
         nextSync.clear();
-        call(List.of(new AdminCommand.Sync()), node.hearsController() ? SYNC_TIMEOUT_MILLIS / 2 : 0, results -> {
+        call(List.of(new AdminCommand.Sync()), node.hearsController() ? SYNC_TIMEOUT_MILLIS : 0, results -> {
             syncing = false;
             served.forEach(result -> result.complete(results.getFirst().isOk()));
             startSync();

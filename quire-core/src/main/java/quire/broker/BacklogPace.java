@@ -4,7 +4,7 @@ import quire.model.Ticks;
 
 /**
  * Decides how long the reader threads may work in each tick. They share the disk, the CPU and the links with producers,
- * and which of those runs out first depends on the machine. So it watches the result: the allowance grows while
+ * and which of those runs out first depends on the machine. So it watches the result: their time grows while
  * acknowledgements are about as quick as they are without backlog reads, and halves when they aren't.
  */
 final class BacklogPace {

@@ -4,7 +4,7 @@ import java.util.HashSet;
 import java.util.Set;
 import quire.model.Ticks;
 
-/** Shares a node's allowance for copying among its replicas that are behind. */
+/** Shares a node's rate of copying among its replicas that are behind. */
 final class CatchUpBudget {
     /** A replica can only finish if it copies faster than its journal grows, so a few at a time beats all at once. */
     private static final int AT_ONCE = 3;

@@ -20,7 +20,7 @@ final class NodeContext implements Surroundings {
     private final ClusterState cluster = new ClusterState();
     private final Telemetry telemetry = new Telemetry();
     private final Listeners listeners = new Listeners();
-    private final ControllerContact contact;
+    private final ControllerContact contact = new ControllerContact();
     private final Window window;
     private final CatchUpBudget catchUpBudget;
     private final BacklogReads backlogReads;
@@ -32,7 +32,6 @@ final class NodeContext implements Surroundings {
         this.config = config;
         this.host = host;
         this.store = store;
-        this.contact = new ControllerContact();
         this.window = new Window(config.windowBytes());
         this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond());
         this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);

@@ -5,7 +5,8 @@ import java.util.Map;
 
 /**
  * Bounds what a node has appended but not committed, and shares that between tenants. Since replication and the disk
- * hold no more than this, a quiet tenant's write waits behind one window at most, however long a hot tenant's backlog.
+ * hold no more than this, and a batch of each other tenant, a quiet tenant's write waits behind one window at most,
+ * however long a hot tenant's backlog. Its size follows the {@link Allowance}.
  */
 final class Window {
     /** What a batch costs besides its bytes, so that tiny requests aren't free. */

@@ -33,7 +33,7 @@ import quire.storage.StoreConfig;
 import quire.storage.StoreStats;
 import quire.storage.StoreThreads;
 
-/** Gives the engine its threads, clock, disk and links. Their number depends on the cores, and on nothing else. */
+/** Gives the engine its threads, clock, disk and links. The number of threads is fixed. */
 final class EngineHost implements Host, PeerLinks.Receiver {
     private static final int READER_THREADS = 4;
 

@@ -89,8 +89,7 @@ public final class Sockets {
                         .group(loop)
                         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-                        // Or the source port, which may be another node's own, would stay unusable for it after
-                        // closing.
+                        // Or the source port, which may be another node's own, stays unusable after closing.
                         .option(ChannelOption.SO_REUSEADDR, true)
                         .handler(initializer(() -> handler, own -> own.dialNode(to.host(), to.peerPort())))
                         .connect(remote, local)

@@ -1,0 +1,68 @@
+# Journal
+
+Why Quire is built this way: each problem, the options with their numbers, and the wrong turns. An entry tells how things
+stood when it was written; [docs/](../docs/architecture.md) tells how they stand now.
+
+## Replication and failover
+
+- [who-changes-the-in-sync-set](who-changes-the-in-sync-set.md): only leaders shrink it, and only a pair of disks is believed
+- [catch-up-by-partition](catch-up-by-partition.md): a replica that is far behind copies partitions, not the journal
+- [journal-time](journal-time.md): retention runs on elapsed time, with no wall clock
+- [balancing-leaders](balancing-leaders.md): why the first balancer never settled
+
+## The controller
+
+- [controller-vote-gate](controller-vote-gate.md): a controller may not trust its own disk
+- [controller-transport](controller-transport.md): Ratis over plain sockets, and how a lost leader is noticed
+- [admin-receipts](admin-receipts.md): admin requests that arrive twice
+- [reusing-a-topic-name](reusing-a-topic-name.md): when a deleted topic's name may be given out again
+
+## Storage
+
+- [one-log-per-node](one-log-per-node.md): one flush for all of a node's journals
+- [padded-flushes](padded-flushes.md): growing, padding or reusing files, and direct I/O
+- [index-runs-or-rocksdb](index-runs-or-rocksdb.md): why the index is our own
+- [finding-dead-bytes](finding-dead-bytes.md): knowing how live a file is without scanning partitions
+- [pacing-backlog-reads](pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel
+
+## Clients, groups and tenants
+
+- [fetch-sessions-per-connection](fetch-sessions-per-connection.md): long polls on 150,000 mostly idle partitions
+- [front-end-memory](front-end-memory.md): whom the front end pauses when memory runs short
+- [producers-that-start-anywhere](producers-that-start-anywhere.md): when a producer needn't start at sequence 0
+- [when-a-node-closes-on-a-client](when-a-node-closes-on-a-client.md): sending clients away from a node that is adrift
+- [kafkajs-and-lost-nodes](kafkajs-and-lost-nodes.md): why settings alone don't get kafkajs past a frozen node
+- [embedding-the-group-coordinator](embedding-the-group-coordinator.md): where Kafka's library assumes Kafka's broker
+- [group-log-compaction](group-log-compaction.md): keeping the groups' log short without compacted topics
+- [group-shard-count](group-shard-count.md): 61 shards, not 64
+- [tenant-isolation](tenant-isolation.md): keeping tenants apart on every API
+- [cost-of-security](cost-of-security.md): what TLS and logins cost
+
+## Threads and CPU
+
+- [one-engine-thread](one-engine-thread.md): one thread for all of a node's journals
+- [event-loops-per-node](event-loops-per-node.md): how many event loops serve clients
+- [fewer-wake-ups](fewer-wake-ups.md): resting between turns when the machine is short of CPU
+- [less-inlining](less-inlining.md): so that a new node spends its CPU on clients, not on compiling
+
+## Restarts
+
+- [recovery-in-a-cold-jvm](recovery-in-a-cold-jvm.md): opening the store sooner after a crash
+- [start-up-class-archive](start-up-class-archive.md): loading classes from an archive
+- [catalog-cache](catalog-cache.md): a restart shouldn't pull the whole catalog
+
+## Testing and measuring
+
+- [baseline](baseline.md): the commit that later work is measured against
+- [load-generator](load-generator.md): a generator that can't flatter either broker
+- [fault-test](fault-test.md): what it is made of, and how we know that it can fail
+
+## Bugs that tests found
+
+- [simulator-findings](simulator-findings.md): those that the simulator found
+- [fuzzing](fuzzing.md): those that Jazzer found
+- [retry-older-than-five-batches](retry-older-than-five-batches.md): after a failover, a stock producer could be stuck
+- [stale-metadata-behind-a-one-way-cut](stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
+- [slow-controller-disk](slow-controller-disk.md): one slow disk slowed every failover
+- [full-replica-never-trimmed](full-replica-never-trimmed.md): a replica left out for its full disk never came back
+- [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended
