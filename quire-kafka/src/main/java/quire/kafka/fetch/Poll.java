@@ -3,6 +3,7 @@ package quire.kafka.fetch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -115,7 +116,7 @@ final class Poll implements Runnable {
         if (!doubtful.isEmpty()) {
             settleDoubts();
         } else if (harvest.needsDisk()) {
-            await(harvest.readFromDisk(), reads -> due |= harvest.accept(reads));
+            await(harvest.readFromDisk(), loop::executeBulk, reads -> due |= harvest.accept(reads));
         } else if (harvest.isStarved() && !due) {
             if (!hurried) {
                 hurried = true;
@@ -182,7 +183,7 @@ final class Poll implements Runnable {
         var questions = asked.stream()
                 .map(portion -> new Directory.Question(portion.cursor.partition, portion.cursor.leaderEpoch))
                 .toList();
-        await(session.directory.locateForCertain(questions, loop), locations -> {
+        await(session.directory.locateForCertain(questions, loop), loop, locations -> {
             for (int i = 0; i < asked.size(); i++) {
                 settle(asked.get(i), locations.get(i));
             }
@@ -207,7 +208,7 @@ final class Poll implements Runnable {
         due = true;
     }
 
-    private <T> void await(CompletableFuture<T> future, Consumer<T> then) {
+    private <T> void await(CompletableFuture<T> future, Executor onLoop, Consumer<T> then) {
         become(State.BUSY);
         future.whenCompleteAsync(
                 (result, failure) -> {
@@ -222,7 +223,7 @@ final class Poll implements Runnable {
                         exchange.dismissClient();
                     }
                 },
-                loop);
+                onLoop);
     }
 
     private void chargeReads() {

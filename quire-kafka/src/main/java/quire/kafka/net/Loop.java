@@ -27,6 +27,7 @@ import quire.kafka.KafkaConfig;
 public final class Loop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
     private static final int MAIL_PER_TURN = 4096;
+    private static final long BULK_NANOS_PER_TURN = 1_000_000;
     /** A question lives on the heap as objects, and so does its answer. */
     private static final int QUESTION_EXPANSION = 16;
 
@@ -53,6 +54,7 @@ public final class Loop implements Executor {
     private final Helper background;
     private final Helper inspector;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> bulkMail = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
     private final Runnable turn = this::turn;
     private final Queue<Connection> needAttention = new ArrayDeque<>();
@@ -68,7 +70,7 @@ public final class Loop implements Executor {
         messages = new RequestMemory(share, 1);
         questions = new RequestMemory(share / 2, QUESTION_EXPANSION);
         replies = new ReplyMemory(share);
-        alarms = new Alarms(eventLoop, this);
+        alarms = new Alarms(eventLoop, this::executeBulk);
         background = new Helper("kafka-background", replies::isExhausted);
         inspector = new Helper("kafka-inspector", () -> false);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
@@ -78,6 +80,12 @@ public final class Loop implements Executor {
     @Override
     public void execute(Runnable task) {
         mailbox.add(task);
+        scheduleTurn();
+    }
+
+    /** For work that comes in bulk, such as a backlog or expiring polls. Others wait a millisecond or so for it. */
+    public void executeBulk(Runnable task) {
+        bulkMail.add(task);
         scheduleTurn();
     }
 
@@ -159,17 +167,35 @@ public final class Loop implements Executor {
             for (int i = 0; i < MAIL_PER_TURN && (task = mailbox.poll()) != null; i++) {
                 task.run();
             }
-            for (int i = needAttention.size(); i > 0; i--) {
-                needAttention.remove().attend();
+            attendConnections();
+            long began = bulkMail.isEmpty() ? 0 : System.nanoTime();
+            while (!bulkMail.isEmpty() && System.nanoTime() - began < BULK_NANOS_PER_TURN) {
+                bulkMail.remove().run();
+                attendConnections();
             }
         } catch (RuntimeException e) {
             LOG.error("A task failed on a Kafka event loop. Other requests are unaffected.", e);
         } finally {
             inTurn = false;
-            turnScheduled.set(false);
-            if (!mailbox.isEmpty() || !needAttention.isEmpty()) {
-                scheduleTurn();
-            }
+            endTurn();
+        }
+    }
+
+    private void attendConnections() {
+        for (int i = needAttention.size(); i > 0; i--) {
+            needAttention.remove().attend();
+        }
+    }
+
+    private void endTurn() {
+        if (!bulkMail.isEmpty() && !eventLoop.isShuttingDown()) {
+            // Netty reads no socket while it has plain tasks, but does before it runs a timer.
+            eventLoop.schedule(turn, 0, TimeUnit.NANOSECONDS);
+            return;
+        }
+        turnScheduled.set(false);
+        if (!mailbox.isEmpty() || !needAttention.isEmpty() || !bulkMail.isEmpty()) {
+            scheduleTurn();
         }
     }
 

@@ -1,0 +1,62 @@
+package quire.kafka.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import quire.kafka.KafkaConfig;
+
+class LoopTest {
+    @Test
+    void aClientIsHeardBeforeTheBulkWorkAheadOfItIsDone() throws Exception {
+        var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+        var loop = new Loop(group.next(), ByteBufAllocator.DEFAULT, KafkaConfig.defaults("127.0.0.1", 0));
+        var heard = new CompletableFuture<Integer>();
+        var piecesDone = new AtomicInteger();
+        Channel listener = new ServerBootstrap()
+                .group(group)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        heard.complete(piecesDone.get());
+                    }
+                })
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .sync()
+                .channel();
+        var working = new CompletableFuture<Boolean>();
+        var connected = new CompletableFuture<Boolean>();
+        for (int i = 0; i < 100; i++) {
+            loop.executeBulk(() -> {
+                working.complete(true);
+                connected.join();
+                LockSupport.parkNanos(2_000_000);
+                piecesDone.incrementAndGet();
+            });
+        }
+        working.join();
+
+        try (var client = new Socket()) {
+            client.connect(listener.localAddress());
+            connected.complete(true);
+            assertThat(heard.get(30, TimeUnit.SECONDS)).isLessThan(10);
+        } finally {
+            connected.complete(false);
+            loop.stopHelpers();
+            group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+        }
+    }
+}
