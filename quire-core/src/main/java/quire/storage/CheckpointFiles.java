@@ -34,6 +34,8 @@ final class CheckpointFiles {
     private long wholeBytes;
     private long length;
     private int count;
+    private long comparedTo;
+    private volatile boolean damaged;
 
     CheckpointFiles(Disk disk, StoreConfig config) {
         this.disk = disk;
@@ -138,9 +140,40 @@ final class CheckpointFiles {
         return names;
     }
 
+    /**
+     * Compares the next part of the two files, and starts over after their end. Only a restart reads them otherwise, and
+     * what is appended behind a damaged frame is of no use to it.
+     */
+    void compareSome() {
+        long from = comparedTo;
+        int bytes = (int) Math.min(length - from, COMPARED_BYTES);
+        comparedTo = from + bytes < length ? from + bytes : 0;
+        if (names.isEmpty()) {
+            return;
+        }
+        try {
+            ByteBuffer first = disk.read(names.getFirst(), from, bytes);
+            damaged |= first.remaining() < bytes || !first.equals(disk.read(names.getLast(), from, bytes));
+        } catch (IOException unreadable) {
+            damaged = true;
+        }
+    }
+
+    void compareAll() {
+        comparedTo = 0;
+        do {
+            compareSome();
+        } while (comparedTo > 0);
+    }
+
+    /** Any thread may ask. */
+    boolean isDamaged() {
+        return damaged;
+    }
+
     /** Whether the next checkpoint should start a new pair. */
     boolean wantsWhole() {
-        return names.isEmpty() || count >= MAX_CHECKPOINTS || length > 4 * Math.max(wholeBytes, smallBytes);
+        return damaged || names.isEmpty() || count >= MAX_CHECKPOINTS || length > 4 * Math.max(wholeBytes, smallBytes);
     }
 
     /** Returns the bytes written. The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
@@ -166,6 +199,8 @@ final class CheckpointFiles {
             names = targets;
             wholeBytes = frame.limit();
             count = 0;
+            comparedTo = 0;
+            damaged = false;
         }
         length = position + frame.limit();
         count++;

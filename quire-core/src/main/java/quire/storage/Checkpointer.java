@@ -58,6 +58,8 @@ final class Checkpointer {
     private @Nullable Draft awaitingSpace;
     private long doneWork;
     private long cleanAtMillis;
+    private long compareAtMillis = Long.MIN_VALUE;
+    private long comparedForDoubts;
 
     /** @param replicas a live view */
     Checkpointer(StoreParts parts, LogWriter log, Collection<StoredReplica> replicas, long diskId) {
@@ -116,8 +118,12 @@ final class Checkpointer {
             awaitingSpace = null;
             noteFlush();
         }
+        if (nowMillis >= compareAtMillis) {
+            compareAtMillis = nowMillis + parts.config().scrubEveryMillis();
+            inBackground(files::compareAll);
+        }
 
-        boolean changed = replayWork() > 0 || parts.trash().bytes() > 0 || hasNewCommits();
+        boolean changed = replayWork() > 0 || files.isDamaged() || parts.trash().bytes() > 0 || hasNewCommits();
         if (running || !changed || nowMillis < cleanAtMillis) {
             cleanAtMillis = nowMillis;
         } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
@@ -173,7 +179,18 @@ final class Checkpointer {
         parts.health().run(parts.threads().background(), task);
     }
 
+    /** A disk that has harmed one file has likely harmed more, so each new doubt has the pair compared in full. */
+    private void compareFiles() {
+        if (comparedForDoubts == parts.doubts().raised()) {
+            files.compareSome();
+        } else {
+            comparedForDoubts = parts.doubts().raised();
+            files.compareAll();
+        }
+    }
+
     private Shelf shelf() {
+        compareFiles();
         boolean whole = files.wantsWhole();
         DataFiles.Changes changes = parts.files().takeChanges();
         List<DataFile> named = new ArrayList<>(whole ? parts.files().all() : changes.sorted());

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the data files and the index, slowly and over and over, so that damage is mended while other replicas are still
- * sound. It checks a step's worth each second, and rests between passes.
+ * sound. It checks a step's worth each second, and rests between passes, unless damage turns up by other means.
  */
 final class Scrubber {
     private static final long STEP_MILLIS = 1_000;
@@ -25,6 +25,7 @@ final class Scrubber {
     private @Nullable Cursor runEntries;
     private long nextStepMillis = Long.MIN_VALUE;
     private long nextPassMillis = Long.MIN_VALUE;
+    private long passedForDoubts;
 
     Scrubber(StoreParts parts) {
         this.parts = parts;
@@ -38,7 +39,9 @@ final class Scrubber {
             return;
         }
         nextStepMillis = outlook.nowMillis() + STEP_MILLIS;
-        if (files.isEmpty() && runs.isEmpty() && outlook.nowMillis() >= nextPassMillis) {
+        boolean isDue = outlook.nowMillis() >= nextPassMillis || passedForDoubts != parts.doubts().raised();
+        if (files.isEmpty() && runs.isEmpty() && isDue) {
+            passedForDoubts = parts.doubts().raised();
             nextPassMillis = outlook.nowMillis() + parts.config().scrubEveryMillis();
             files.addAll(parts.files().all());
             runs.addAll(parts.index().runs());

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.OffsetRange;
 
 class DamageTest {
@@ -136,6 +137,25 @@ class DamageTest {
         workload.reopen(disk, true);
 
         workload.checkEverything();
+        assertThat(workload.store().diskId()).isEqualTo(diskId);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRunningStoreReplacesDamagedCheckpointsBeforeARestartNeedsThem(boolean isIdle) throws IOException {
+        workload.produceMix(400);
+        workload.settle();
+        long diskId = workload.store().diskId();
+        workload.disk().flipBit(workload.files("a.checkpoint").getLast(), 20);
+        workload.disk().flipBit(workload.files("b.checkpoint").getLast(), 30);
+
+        if (isIdle) {
+            workload.running().runFor(30_000);
+        } else {
+            produce(1);
+        }
+
+        workload.crashAndCheck();
         assertThat(workload.store().diskId()).isEqualTo(diskId);
     }
 
