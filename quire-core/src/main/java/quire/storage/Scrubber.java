@@ -39,7 +39,8 @@ final class Scrubber {
             return;
         }
         nextStepMillis = outlook.nowMillis() + STEP_MILLIS;
-        boolean isDue = outlook.nowMillis() >= nextPassMillis || passedForDoubts != parts.doubts().raised();
+        boolean isDue = outlook.nowMillis() >= nextPassMillis
+                || passedForDoubts != parts.doubts().raised();
         if (files.isEmpty() && runs.isEmpty() && isDue) {
             passedForDoubts = parts.doubts().raised();
             nextPassMillis = outlook.nowMillis() + parts.config().scrubEveryMillis();

@@ -14,7 +14,7 @@ class StaleMetadataTest {
         var cluster = SimulatedCluster.withNodes(3).seed(1).start();
         cluster.createPartition("orders");
         SimulatedNode controller = cluster.activeController();
-        SimulatedNode unheard = cluster.node(controller.id() % 3 + 1);
+        SimulatedNode unheard = cluster.node((controller.id() + 1) % 3);
 
         cluster.network().cutOneWay(unheard, controller);
         cluster.runUntil(
