@@ -22,6 +22,7 @@ import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.cluster.Directory;
 import quire.model.Catalog;
 import quire.model.Topic;
 
@@ -91,7 +92,7 @@ final class CatalogFeed implements AutoCloseable {
     private TopicsImage update(
             TopicsImage topics, @Nullable TopicImage known, @Nullable Topic now, MetadataDelta delta) {
         TopicsImage updated = topics;
-        if (known != null && (now == null || !known.id().equals(idOf(now)))) {
+        if (known != null && (now == null || !known.id().equals(Directory.idOf(now)))) {
             delta.getOrCreateTopicsDelta().replay(new RemoveTopicRecord().setTopicId(known.id()));
             updated = new TopicsImage(
                     topics.topicsById().removed(known.id()),
@@ -99,7 +100,7 @@ final class CatalogFeed implements AutoCloseable {
         }
         if (now != null) {
             delta.getOrCreateTopicsDelta()
-                    .replay(new TopicRecord().setTopicId(idOf(now)).setName(now.name()));
+                    .replay(new TopicRecord().setTopicId(Directory.idOf(now)).setName(now.name()));
             updated = updated.including(imageOf(now));
             newestTopicNumber = Math.max(newestTopicNumber, now.number());
         }
@@ -121,12 +122,8 @@ final class CatalogFeed implements AutoCloseable {
         library.onMetadataUpdate(delta, image);
     }
 
-    static Uuid idOf(Topic topic) {
-        return new Uuid(topic.id().getMostSignificantBits(), topic.id().getLeastSignificantBits());
-    }
-
     private static TopicImage imageOf(Topic topic) {
-        return new TopicImage(topic.name(), idOf(topic), new Partitions(topic.partitionCount()));
+        return new TopicImage(topic.name(), Directory.idOf(topic), new Partitions(topic.partitionCount()));
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.Directory;
 import quire.model.Topic;
 
 /** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
@@ -108,7 +109,7 @@ final class OffsetFetchApi {
             if (topic == null) {
                 unknown.add(absent(asked));
             } else {
-                known.add(asking(topic.name(), asked.partitionIndexes()).setTopicId(CatalogFeed.idOf(topic)));
+                known.add(asking(topic.name(), asked.partitionIndexes()).setTopicId(Directory.idOf(topic)));
             }
         }
         OffsetFetchRequestGroup resolved = new OffsetFetchRequestGroup()
