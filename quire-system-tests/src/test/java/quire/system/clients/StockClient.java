@@ -44,7 +44,7 @@ enum StockClient {
                         each("--command-property", settings));
             case KCAT ->
                 join(
-                        List.of("kcat", "-P", "-b", bootstrap, "-t", topic, "-K", "\t", "-H", "origin=test"),
+                        List.of("kcat", "-E", "-P", "-b", bootstrap, "-t", topic, "-K", "\t", "-H", "origin=test"),
                         each("-X", join(List.of("compression.type=lz4"), settings)));
             default -> program("produce", topic, bootstrap, settings);
         };
@@ -59,7 +59,7 @@ enum StockClient {
                         each("--command-property", join(List.of("auto.offset.reset=earliest"), settings)));
             case KCAT ->
                 join(
-                        List.of("kcat", "-u", "-b", bootstrap, "-f", "%h\t%k\t%s\n"),
+                        List.of("kcat", "-E", "-u", "-b", bootstrap, "-f", "%h\t%k\t%s\n"),
                         each("-X", join(List.of("auto.offset.reset=earliest"), settings)),
                         List.of("-G", topic, topic));
             case JAVA_CONSUMER ->
