@@ -25,7 +25,6 @@ import quire.model.Topic;
 /** Decides the catalog's changes for one commit, and finds new partitions their journals. */
 final class CatalogEditor {
     private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
-    private static final int MAX_TOPIC_PARTITIONS = 200_000;
 
     private record Home(int journal, int partitions) {}
 
@@ -132,10 +131,10 @@ final class CatalogEditor {
     }
 
     private AdminResult checkRoom(String topic, int had, int wanted) {
-        if (wanted <= had || wanted > MAX_TOPIC_PARTITIONS) {
+        if (wanted <= had || wanted > Topic.MAX_PARTITIONS) {
             return AdminResult.refused(
                     Code.INVALID,
-                    "the topic can have from " + (had + 1) + " to " + MAX_TOPIC_PARTITIONS + " partitions");
+                    "the topic can have from " + (had + 1) + " to " + Topic.MAX_PARTITIONS + " partitions");
         }
         if (partitionCount + wanted - had > MAX_CLUSTER_PARTITIONS) {
             return AdminResult.refused(

@@ -16,7 +16,9 @@ public final class Topic {
     public static final String GROUPS = "__consumer_offsets";
 
     private static final int INDEX_BITS = 20;
-    public static final int MAX_PARTITIONS = 1 << INDEX_BITS;
+
+    /** Fewer than the ids have room for, so that a topic's row fits easily in one controller commit. */
+    public static final int MAX_PARTITIONS = 200_000;
 
     private final String name;
     private final String tenant;
@@ -64,7 +66,7 @@ public final class Topic {
     }
 
     public static int indexOf(long partitionId) {
-        return (int) (partitionId & (MAX_PARTITIONS - 1));
+        return (int) (partitionId & ((1 << INDEX_BITS) - 1));
     }
 
     public String name() {

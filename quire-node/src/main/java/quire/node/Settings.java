@@ -100,7 +100,7 @@ public final class Settings {
                     16 << 20,
                     64 << 10,
                     64 << 20,
-                    "The most that this node may have appended but not yet committed, and twice the most for one tenant. It uses less where more would only delay commits. Raise it where nodes are far apart."));
+                    "What this node's busy tenants share of data appended but not yet committed; one tenant or journal takes half at most. It uses less where more would only delay commits. Raise it where nodes are far apart."));
 
     public static final Setting<Long> DISK_MAX_BYTES = define(
             Setting.number(
