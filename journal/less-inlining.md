@@ -17,3 +17,6 @@ variant / default, once for each machine.
 **Chosen:** 60, 600, 6. It cuts compiling by 60%. The cost is 5 to 30% more user time in the loops, which is a few percent of
 a node, whose time goes mostly to the kernel. The p99s are too noisy to choose between the rows. A node that runs for weeks on
 its own machine might prefer the defaults, and `JAVA_OPTS` can restore them.
+
+**On two cores** even that was too much: the fault test's cold starts took 30 to 48 s, nearly all of it compiling. The test
+first gave its nodes the quick compiler only, but then it no longer tested what we ship. The launcher now does that itself.

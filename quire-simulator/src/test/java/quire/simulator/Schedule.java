@@ -112,15 +112,23 @@ final class Schedule {
 
     private void fallSilent() {
         world.note(() -> "PHASE rest");
+        long deadline = world.now() + 60 * World.SECOND;
         awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
+        long[] lastTraffic = {traffic()};
         // A store goes on to sort its old segments, once, and at a set pace.
         long mostBytes = stores().mapToLong(StoreStats::usedBytes).max().orElse(0);
         awaitSilence(
                 "writes to its disks",
-                () -> traffic()
-                        + cluster.nodes().stream()
-                                .mapToLong(SimulatedNode::diskChanges)
-                                .sum(),
+                () -> {
+                    if (traffic() != lastTraffic[0] && world.now() > deadline) {
+                        throw world.violation("an idle cluster flushed, replicated or changed its metadata again");
+                    }
+                    lastTraffic[0] = traffic();
+                    return lastTraffic[0]
+                            + cluster.nodes().stream()
+                                    .mapToLong(SimulatedNode::diskChanges)
+                                    .sum();
+                },
                 ofSeconds(mostBytes / SORTED_BYTES_PER_SECOND));
     }
 

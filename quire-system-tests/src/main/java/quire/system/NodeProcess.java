@@ -107,7 +107,7 @@ public final class NodeProcess {
         var builder = new ProcessBuilder(command())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-        builder.environment().put("JAVA_OPTS", String.join(" ", SharedCores.javaFlags()) + " " + javaOptions);
+        builder.environment().put("JAVA_OPTS", javaOptions);
         process = Processes.start(builder);
     }
 

@@ -2,7 +2,7 @@ package quire.system;
 
 import java.util.List;
 
-/** JVM flags for the processes of a test that share this machine. */
+/** JVM flags for a fault test's recording clients, which share this machine with the nodes. The nodes get none. */
 public final class SharedCores {
     private static final int FEW = 4;
 

@@ -48,9 +48,11 @@ final class Operations {
         controller.start();
         strike.cluster.nodes().stream().filter(node -> node != strike.victim).forEach(NodeProcess::awaitReady);
         // If the victim was that controller, and had been drained, the cluster forgets it until it has joined again.
-        await(
-                strike.victim + " has joined",
-                () -> strike.victim.get("/api/node").body().contains("SERVING"));
+        if (strike.victim == controller) {
+            await(
+                    strike.victim + " has joined",
+                    () -> strike.victim.get("/api/node").body().contains("SERVING"));
+        }
         order(strike.cluster, strike.victim, "decommission");
         ProcessFaults.stopCleanly(strike, strike.victim);
         Directories.delete(strike.victim.data());

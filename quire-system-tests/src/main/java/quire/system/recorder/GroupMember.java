@@ -28,6 +28,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     private final String name;
     private final Map<TopicPartition, Long> positions = new HashMap<>();
     private final KafkaConsumer<byte[], byte[]> consumer;
+    private final boolean classic;
     private volatile long lastCommitAt;
     private Set<TopicPartition> unanswered = Set.of();
     private long unansweredSince;
@@ -40,7 +41,8 @@ final class GroupMember implements ConsumerRebalanceListener {
         settings.put("auto.offset.reset", "earliest");
         // Also bounds the wait for a silent coordinator's answer to a join.
         settings.put("max.poll.interval.ms", 20_000);
-        if (protocol.equals("classic")) {
+        classic = protocol.equals("classic");
+        if (classic) {
             settings.put("session.timeout.ms", 10_000);
         }
         consumer = session.consumer(name, settings);
@@ -112,7 +114,7 @@ final class GroupMember implements ConsumerRebalanceListener {
      * same partitions. So the question dates from the first call.
      */
     private void readBack(Set<TopicPartition> partitions) {
-        if (!partitions.equals(unanswered)) {
+        if (!classic || !partitions.equals(unanswered)) {
             unanswered = Set.copyOf(partitions);
             unansweredSince = session.now();
         }

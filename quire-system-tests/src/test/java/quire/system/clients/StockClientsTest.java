@@ -2,6 +2,9 @@ package quire.system.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,8 @@ import quire.system.TestCluster;
 class StockClientsTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
+    private static final byte[] API_VERSIONS_REQUEST = {0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, 0, 0};
+
     @RegisterExtension
     final TestCluster cluster = TestCluster.ofNodes(3);
 
@@ -39,8 +44,10 @@ class StockClientsTest {
         startApplications(false);
 
         for (NodeProcess node : cluster.nodes()) {
-            node.kill();
-            sendAndReceive("after " + node + " was killed", PATIENCE);
+            sparingOtherNodesClients(node, () -> {
+                node.kill();
+                sendAndReceive("after " + node + " was killed", PATIENCE);
+            });
             node.start();
             cluster.awaitReady();
         }
@@ -57,14 +64,41 @@ class StockClientsTest {
         startApplications(true);
 
         for (NodeProcess node : cluster.nodes()) {
-            node.pause();
-            sendAndReceive("after " + node + " went silent", Duration.ofSeconds(25));
+            sparingOtherNodesClients(node, () -> {
+                node.pause();
+                sendAndReceive("after " + node + " went silent", Duration.ofSeconds(25));
+            });
             node.resume();
             // It may still believe that it is in sync.
             Await.until(node + " has rejoined", PATIENCE, () -> isInSyncEverywhere(node));
             cluster.awaitReady();
         }
         finish();
+    }
+
+    /** The clients reconnect by themselves, so they wouldn't notice healthy nodes dropping everybody. These would. */
+    private void sparingOtherNodesClients(NodeProcess victim, Runnable fault) throws IOException {
+        List<NodeProcess> others =
+                cluster.nodes().stream().filter(node -> node != victim).toList();
+        try (Socket first = connect(others.getFirst());
+                Socket second = connect(others.getLast())) {
+            fault.run();
+            assertAnswers(first);
+            assertAnswers(second);
+        }
+    }
+
+    private static Socket connect(NodeProcess node) throws IOException {
+        Socket socket = new Socket(node.host(), node.port());
+        socket.setSoTimeout((int) PATIENCE.toMillis());
+        assertAnswers(socket);
+        return socket;
+    }
+
+    private static void assertAnswers(Socket socket) throws IOException {
+        socket.getOutputStream().write(API_VERSIONS_REQUEST);
+        var in = new DataInputStream(socket.getInputStream());
+        in.skipNBytes(in.readInt());
     }
 
     private void startApplications(boolean impatient) {
