@@ -79,7 +79,8 @@ class Cluster:
 
     def ask(self, node, path, method="GET"):
         """The body of the answer, or None if there is no good one."""
-        request = urllib.request.Request(f"http://127.0.0.1:{self.port(node) + 3}{path}", method=method)
+        request = urllib.request.Request(f"http://127.0.0.1:{self.port(node) + 3}{path}", method=method,
+                                         headers={"Content-Type": "application/json"})
         try:
             with HTTP.open(request, timeout=10) as answer:
                 return answer.read()
