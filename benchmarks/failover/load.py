@@ -18,11 +18,14 @@ class Load:
         self.seconds = []
         self.stop_file = cluster.folder / "stop"
         self.log = cluster.folder / "bench.log"
+        # A consumer waits on a paused node for its whole timeout, and its messages must outlast that.
+        pausing = any(event.startswith("pause") for event in options.event)
+        retention = ["--hot-retention", f"{options.request_timeout + 15}s"] if pausing else []
         self.process = subprocess.Popen(
             [options.quire, "bench", "--bootstrap", cluster.bootstrap, "--partitions", str(options.partitions),
              "--rate", str(options.rate), "--warmup", f"{options.warmup}s", "--duration", "600m",
              "--request-timeout", f"{options.request_timeout}s",
-             "--stop-file", self.stop_file, "--json", cluster.folder / "bench.json", *options.bench],
+             "--stop-file", self.stop_file, "--json", cluster.folder / "bench.json", *retention, *options.bench],
             stderr=subprocess.PIPE, text=True)
         threading.Thread(target=self.follow, daemon=True).start()
 

@@ -42,6 +42,8 @@ class DeposedIdleLeaderTest {
             send("paid", follower);
             assertThat(next(consumer)).containsExactly("paid");
 
+            // Until its followers know of the last commit it still sends to them, and would be told that way.
+            Await.sleep(Duration.ofSeconds(3));
             old.pause();
             Await.until(old + " is deposed", LIMIT, () -> follower.log().contains("Node " + old.id() + " is down"));
             send("shipped", follower);
