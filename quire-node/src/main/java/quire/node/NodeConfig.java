@@ -26,6 +26,11 @@ public record NodeConfig(
     public NodeConfig {
         controllers = Collections.unmodifiableSortedMap(new TreeMap<>(controllers));
         require(id >= 0, "--id must not be negative");
+        // Ratis takes it for a list of directories, and would write outside this one.
+        require(
+                !controllers.containsKey(id)
+                        || !data.toAbsolutePath().toString().contains(","),
+                "a controller's --data must not have a comma in its path: " + data.toAbsolutePath());
         requirePorts("--port", address);
         controllers.values().forEach(controller -> requirePorts("a port in --controllers", controller));
         require(

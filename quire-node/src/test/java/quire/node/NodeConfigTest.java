@@ -39,6 +39,16 @@ class NodeConfigTest {
                                 .hasMessageContaining(complaint));
     }
 
+    @Test
+    void aControllersDataPathWithACommaIsRefused() {
+        NodeConfig sound = config("127.0.0.1", THREE, Map.of());
+
+        assertThatThrownBy(
+                        () -> new NodeConfig(1, Path.of("a,b"), sound.address(), sound.controllers(), sound.settings()))
+                .isInstanceOf(InvalidConfigException.class)
+                .hasMessageContaining("comma");
+    }
+
     private static NodeConfig config(String host, String controllers, Map<String, String> settings) {
         return new NodeConfig(
                 1,
