@@ -9,6 +9,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [catch-up-by-partition](catch-up-by-partition.md): a replica that is far behind copies partitions, not the journal
 - [journal-time](journal-time.md): retention runs on elapsed time, with no wall clock
 - [balancing-leaders](balancing-leaders.md): why the first balancer never settled
+- [journals-per-node](journals-per-node.md): leading 3, 10 or 30
 
 ## The controller
 
@@ -44,16 +45,21 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [event-loops-per-node](event-loops-per-node.md): how many event loops serve clients
 - [fewer-wake-ups](fewer-wake-ups.md): resting between turns when the machine is short of CPU
 - [less-inlining](less-inlining.md): so that a new node spends its CPU on clients, not on compiling
+- [a-window-that-sizes-itself](a-window-that-sizes-itself.md): how much one tenant may have uncommitted
+- [backlogs-and-the-event-loop](backlogs-and-the-event-loop.md): why a replay delayed its neighbours
+- [giving-memory-back](giving-memory-back.md): shrinking the heap of an idle node
 
 ## Restarts
 
 - [recovery-in-a-cold-jvm](recovery-in-a-cold-jvm.md): opening the store sooner after a crash
 - [start-up-class-archive](start-up-class-archive.md): loading classes from an archive
 - [catalog-cache](catalog-cache.md): a restart shouldn't pull the whole catalog
+- [stalls-of-a-restart](stalls-of-a-restart.md): where the time goes in a failover and a handover
 
 ## Testing and measuring
 
 - [baseline](baseline.md): the commit that later work is measured against
+- [thirty-machines](thirty-machines.md): the target rate on separate machines, and what stops it
 - [load-generator](load-generator.md): a generator that can't flatter either broker
 - [fault-test](fault-test.md): what it is made of, and how we know that it can fail
 
