@@ -14,7 +14,7 @@ than what we changed. No run lost, repeated, reordered or changed a message.
 | f | 8 cores | 0.5 | Self-sizing allowance, BBR, default settings | 1,501,000 for 300 s | No. The hottest partitions' consumers fell 10 s behind, and lost 1% to retention |
 | h | 8 cores | 0.5 | Allowance fixed at 4 MiB or more | 70 s | No better, and the quiet p99 rose from about 160 to 400 ms |
 | i | 8 cores | 0.2 | Default settings, BBR; hosts now taking the most | 300 s | No. A third of the generators fell steadily behind |
-K_ROW
+| k | 8 cores | 0.2 | As i, with CUBIC | 300 s | No. Seven of the thirty generators fell behind; five brokers were losing about 2 cores each |
 
 **Wrong guesses.** After d we blamed the network between one pair of machines: the hottest partition never passed 20 MB/s. A
 plain TCP stream beside run e moved 150 to 230 MB/s. The likelier cap was ours: a tenant's share of the window was divided by all
