@@ -62,6 +62,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [thirty-machines](thirty-machines.md): the target rate on separate machines, and what stops it
 - [load-generator](load-generator.md): a generator that can't flatter either broker
 - [fault-test](fault-test.md): what it is made of, and how we know that it can fail
+- [independent-review](independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
 
 ## Bugs that tests found
 
@@ -71,4 +72,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [stale-metadata-behind-a-one-way-cut](stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
 - [slow-controller-disk](slow-controller-disk.md): one slow disk slowed every failover
 - [full-replica-never-trimmed](full-replica-never-trimmed.md): a replica left out for its full disk never came back
+- [unscrubbed-checkpoints](unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended
