@@ -69,7 +69,9 @@ final class CatchUp {
             return;
         }
         if (target != null) {
-            puller.pull();
+            if (puller.mayPull()) {
+                puller.pull(node.catchUpBudget().grantReplies(journal.id(), throttled));
+            }
         } else if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
             ticksUntilAsking = PATIENCE_TICKS;
             node.send(

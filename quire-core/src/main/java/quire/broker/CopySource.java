@@ -13,19 +13,46 @@ import quire.model.Payload;
 import quire.partition.Partition;
 import quire.storage.Replica;
 
-/** Answers another replica's request for batches. It keeps nothing between requests. Blocks on the disk. */
+/** Answers one request of another replica for batches. Nothing is kept between requests. */
 final class CopySource {
-    private static final int REPLY_BYTES = 1 << 20;
+    private final Replica replica;
+    private final NodeContext node;
+    private final int asker;
 
-    private CopySource() {}
+    /** How far the replica had applied before any read. */
+    private final long position;
+
+    /** What lies before these is left out if it can't be read. */
+    private final Map<Long, Long> comingStarts;
+
+    CopySource(HostedJournal journal, NodeContext node, int asker) {
+        this.replica = journal.replica();
+        this.node = node;
+        this.asker = asker;
+        this.position = replica.committedEnd();
+        this.comingStarts = journal.leadership() == null ? Map.of() : comingStarts(replica);
+    }
+
+    /** Each reply is a task of its own, so that other askers get a turn in between. */
+    void serve(WantBatches request) {
+        node.host().maintenance().execute(() -> {
+            SomeBatches answer = read(request);
+            node.host().engine().execute(() -> {
+                node.send(asker, answer);
+                if (request.after(answer) instanceof WantBatches rest) {
+                    serve(rest);
+                }
+            });
+        });
+    }
 
     /**
-     * The start offsets that the uncommitted entries will bring, by partition. For the engine thread.
+     * The start offsets that the uncommitted entries will bring, by partition.
      *
      * <p>A restart can undo a trim's commit, and so expose a hole in what it had trimmed. A leader that needs a second
      * copy before it can commit again must be able to pass over that.
      */
-    static Map<Long, Long> comingStarts(Replica replica) {
+    private static Map<Long, Long> comingStarts(Replica replica) {
         Map<Long, Long> starts = new HashMap<>();
         for (long position = replica.committedEnd(); position < replica.end(); position++) {
             switch (replica.entry(position).payload()) {
@@ -38,14 +65,11 @@ final class CopySource {
         return starts;
     }
 
-    /**
-     * @param position how far the replica had applied before this call
-     * @param comingStarts what lies before these is left out if it can't be read
-     */
-    static SomeBatches answer(WantBatches request, Replica replica, long position, Map<Long, Long> comingStarts) {
+    /** Blocks on the disk. */
+    private SomeBatches read(WantBatches request) {
         List<CommittedBatch> batches = new ArrayList<>();
         List<OffsetRange> remaining = new ArrayList<>();
-        int budget = REPLY_BYTES;
+        int budget = node.config().copyReplyBytes();
         for (OffsetRange range : request.ranges()) {
             Partition partition = replica.state().partition(range.partitionId());
             if (partition == null) {
@@ -58,7 +82,7 @@ final class CopySource {
             long from = Math.max(range.from(), replica.startOffset(partition.id()));
             if (budget > 0 && from < range.to()) {
                 List<CommittedBatch> read =
-                        readOrNothing(replica, new OffsetRange(range.partitionId(), from, range.to()), budget);
+                        readOrNothing(new OffsetRange(range.partitionId(), from, range.to()), budget);
                 if (read.isEmpty()) {
                     from = Math.max(from, comingStarts.getOrDefault(range.partitionId(), 0L));
                 }
@@ -72,10 +96,10 @@ final class CopySource {
                 remaining.add(new OffsetRange(range.partitionId(), from, range.to()));
             }
         }
-        return new SomeBatches(request.journal(), request.lossEpoch(), request.id(), batches, remaining);
+        return request.answer(batches, remaining);
     }
 
-    private static List<CommittedBatch> readOrNothing(Replica replica, OffsetRange range, int maxBytes) {
+    private List<CommittedBatch> readOrNothing(OffsetRange range, int maxBytes) {
         try {
             return replica.read(range, maxBytes);
         } catch (IOException damaged) {

@@ -8,6 +8,7 @@ import quire.model.Member;
  * @param voters the nodes that are controllers
  * @param windowBytes the most that may be appended but uncommitted, over all the journals that the node leads
  * @param catchUpBytesPerSecond the most that the node copies from others to catch up
+ * @param copyReplyBytes the size of one reply to a replica that is catching up
  * @param maxProducers how many (producer, partition) pairs the node's replicas remember between them
  */
 public record EngineConfig(
@@ -17,4 +18,5 @@ public record EngineConfig(
         List<Integer> voters,
         int windowBytes,
         long catchUpBytesPerSecond,
+        int copyReplyBytes,
         int maxProducers) {}

@@ -2,7 +2,6 @@ package quire.broker;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,17 +164,10 @@ final class HostedJournal {
                         from.node(),
                         new CopyMessage.State(
                                 id(), row.lossEpoch(), replica.state().encode()));
-            case CopyMessage.WantBatches request -> {
-                long position = replica.committedEnd();
-                Map<Long, Long> comingStarts = leadership == null ? Map.of() : CopySource.comingStarts(replica);
-                node.host().maintenance().execute(() -> {
-                    var answer = CopySource.answer(request, replica, position, comingStarts);
-                    node.host().engine().execute(() -> node.send(from.node(), answer));
-                });
-            }
+            case CopyMessage.WantBatches request -> new CopySource(this, node, from.node()).serve(request);
             default -> {
                 if (message instanceof CopyMessage.SomeBatches batches && repairs.onBatches(batches) >= 0) {
-                    repairs.pull();
+                    repairs.pull(1);
                 } else if (following != null) {
                     following.receive(message);
                 }
@@ -213,7 +205,7 @@ final class HostedJournal {
                     id());
         }
         repairs.want(List.of(range), replica.committedEnd());
-        repairs.pull();
+        repairs.pull(1);
     }
 
     void install(JournalState state) {
@@ -235,7 +227,7 @@ final class HostedJournal {
         retention.tick(leadership);
         if (!repairs.isDone()) {
             repairs.tick();
-            repairs.pull();
+            repairs.pull(1);
         }
     }
 

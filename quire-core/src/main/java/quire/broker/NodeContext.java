@@ -33,9 +33,9 @@ final class NodeContext implements Surroundings {
         this.host = host;
         this.store = store;
         this.window = new Window(config.windowBytes());
-        this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond());
+        this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
-        this.turn = new Turn(host.engine(), store);
+        this.turn = new Turn(host.engine());
         // So that an answer meant for an earlier incarnation matches no request of this one.
         this.lastRequestId = config.self().incarnation();
     }

@@ -2,6 +2,7 @@ package quire.broker;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quire.broker.CopyMessage.SomeBatches;
 import quire.broker.CopyMessage.WantBatches;
 import quire.model.OffsetRange;
@@ -15,8 +16,7 @@ final class RangePuller {
     private final HostedJournal journal;
     private final NodeContext node;
     private final LinkedHashSet<OffsetRange> wanted = new LinkedHashSet<>();
-    private List<OffsetRange> asked = List.of();
-    private long requestId;
+    private @Nullable WantBatches asked;
     private long position;
     private int waitedTicks;
     private int sourceChoice;
@@ -36,34 +36,39 @@ final class RangePuller {
         return wanted.isEmpty();
     }
 
-    /** Asks for more, unless a request is out or the disk can't take it. */
-    void pull() {
-        List<Integer> sources = journal.otherRunningReplicas();
-        if (!asked.isEmpty()
-                || wanted.isEmpty()
-                || sources.isEmpty()
-                || node.isDiskFull()
-                || node.store().isBacklogged()) {
+    /** Whether it lacks something, has no request out, and has someone to ask and a disk to take it. */
+    boolean mayPull() {
+        return asked == null
+                && !wanted.isEmpty()
+                && !node.isDiskFull()
+                && !node.store().isBacklogged()
+                && !journal.otherRunningReplicas().isEmpty();
+    }
+
+    /** Asks for more, if it may. */
+    void pull(int replies) {
+        if (!mayPull()) {
             return;
         }
-        asked = wanted.stream().limit(RANGES_PER_REQUEST).toList();
-        requestId = node.nextRequestId();
+        List<Integer> sources = journal.otherRunningReplicas();
+        List<OffsetRange> ranges = wanted.stream().limit(RANGES_PER_REQUEST).toList();
+        asked = new WantBatches(
+                journal.id(), journal.row().lossEpoch(), node.nextRequestId(), replies, position, ranges);
         waitedTicks = 0;
-        node.send(
-                sources.get(sourceChoice % sources.size()),
-                new WantBatches(journal.id(), journal.row().lossEpoch(), requestId, position, asked));
+        node.send(sources.get(sourceChoice % sources.size()), asked);
     }
 
     /** Returns the bytes stored, or -1 if the answer wasn't awaited or was no help. */
     int onBatches(SomeBatches answer) {
-        if (asked.isEmpty() || answer.id() != requestId) {
+        WantBatches request = asked;
+        if (request == null || !request.isAnsweredBy(answer)) {
             return -1;
         }
-        boolean helped = !answer.remaining().equals(asked);
         journal.replica().storeCopies(answer.batches());
-        asked.forEach(wanted::remove);
-        asked = List.of();
-        if (!helped) {
+        request.ranges().forEach(wanted::remove);
+        asked = request.after(answer);
+        waitedTicks = 0;
+        if (answer.remaining().equals(request.ranges())) {
             wanted.addAll(answer.remaining());
             sourceChoice++;
             return -1;
@@ -77,8 +82,8 @@ final class RangePuller {
     }
 
     void tick() {
-        if (!asked.isEmpty() && ++waitedTicks > PATIENCE_TICKS) {
-            asked = List.of();
+        if (asked != null && ++waitedTicks > PATIENCE_TICKS) {
+            asked = null;
             sourceChoice++;
         }
     }

@@ -4,23 +4,21 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import quire.storage.Store;
 
 /**
- * Puts off sending and flushing until the engine has seen all the input that was waiting. That is all the batching
- * there is: an idle node adds no delay, and a busy one shares each message and each flush among many writes.
+ * Puts off sending until the engine has seen all the input that was waiting, as the log puts off flushing. That is all
+ * the batching there is: an idle node adds no delay, and a busy one shares each message and flush among many writes.
  */
 final class Turn {
     private final Executor engine;
-    private final Store store;
+
     private final Runnable end = this::end;
     private final ArrayDeque<HostedJournal> stirred = new ArrayDeque<>();
     private final Set<HostedJournal> waitingForRoom = new LinkedHashSet<>();
     private boolean endScheduled;
 
-    Turn(Executor engine, Store store) {
+    Turn(Executor engine) {
         this.engine = engine;
-        this.store = store;
     }
 
     /** Something has happened to a journal that this node may lead. */
@@ -48,7 +46,6 @@ final class Turn {
             settleStirred();
         }
         endScheduled = false;
-        store.flush();
     }
 
     private void settleStirred() {

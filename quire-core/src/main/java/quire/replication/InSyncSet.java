@@ -55,10 +55,14 @@ final class InSyncSet {
         recount();
     }
 
-    void stopJoining(Predicate<Member> which) {
-        if (joining.removeIf(which)) {
+    /** Returns those that it stopped. */
+    List<Member> stopJoining(Predicate<Member> which) {
+        List<Member> stopped = joining.stream().filter(which).toList();
+        if (!stopped.isEmpty()) {
+            joining.removeAll(stopped);
             recount();
         }
+        return stopped;
     }
 
     JournalRequest propose(List<Member> members) {

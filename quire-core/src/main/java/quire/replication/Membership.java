@@ -83,7 +83,7 @@ final class Membership {
             request(new JournalRequest.Resign(set.row().id(), set.row().epoch(), JournalRow.NOBODY, true));
             return;
         }
-        set.stopJoining(member -> !isSound(progressOf(member), topology) && holdBack(member));
+        set.stopJoining(member -> !isSound(progressOf(member), topology)).forEach(this::holdBack);
         boolean shortHanded =
                 agreed.stream().filter(progress -> !isLagging(progress)).count() < JournalRow.MIN_COPIES;
         if (node.hearsController()) {
@@ -157,14 +157,13 @@ final class Membership {
         return progress != null && !isLagging(progress) && topology.isRunning(progress.member);
     }
 
-    private boolean holdBack(Member member) {
+    private void holdBack(Member member) {
         Hold last = holds.get(member);
         if (last == null || tick >= last.untilTick()) {
             boolean relapse = last != null && tick < last.untilTick() + MAX_HOLD_TICKS;
             int ticks = last != null && relapse ? Math.min(2 * last.ticks(), MAX_HOLD_TICKS) : FIRST_HOLD_TICKS;
             holds.put(member, new Hold(tick + ticks, ticks));
         }
-        return true;
     }
 
     private static boolean isLagging(Progress progress) {

@@ -149,11 +149,6 @@ public final class LogStore implements Store {
         }
     }
 
-    @Override
-    public void flush() {
-        log.flush();
-    }
-
     private void noteFlush() {
         // All are brought up to date before any is announced, because the listener may append or drop.
         List<Holdings> risen = new ArrayList<>();

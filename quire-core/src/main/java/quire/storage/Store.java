@@ -27,9 +27,6 @@ public interface Store {
     /** Forgets a replica and frees its space. A later {@link #replica} starts empty, and never sees the old data. */
     void drop(int journal);
 
-    /** Starts a flush of all that was appended, unless one is running; another then follows it. Cheap when idle. */
-    void flush();
-
     /** Called about ten times a second, to start checkpoints, splitting and scrubbing. Writes nothing when idle. */
     void tick(long nowMillis);
 

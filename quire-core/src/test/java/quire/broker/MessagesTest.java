@@ -23,7 +23,7 @@ class MessagesTest {
         var entry = new Entry(5, 2, 9, new Payload.Trims(List.of(new Payload.Trim(1, 2, 3, 4))));
         List<Message> samples = List.of(
                 new ReplicationMessage.Append(1, 2, 5, 2, 4, 1, 9, List.of(entry)),
-                new CopyMessage.WantBatches(1, 0, 3, 4, List.of(new OffsetRange(1, 2, 3))),
+                new CopyMessage.WantBatches(1, 0, 3, 2, 4, List.of(new OffsetRange(1, 2, 3))),
                 new AdminRequest(2, 1, List.of(new AdminCommand.CreateTopic("a.b", 5, Map.of("k", "v"), 6))));
         var random = new Random(1);
         int refused = 0;

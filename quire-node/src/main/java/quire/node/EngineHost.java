@@ -37,6 +37,9 @@ import quire.storage.StoreThreads;
 final class EngineHost implements Host, PeerLinks.Receiver {
     private static final int READER_THREADS = 4;
 
+    /** Storing one holds up the engine for about a millisecond. */
+    private static final int COPY_REPLY_BYTES = 1 << 20;
+
     /** About what one remembered producer takes, so that an eighth of the heap bounds them all. */
     private static final int HEAP_BYTES_PER_PRODUCER = 8 * 240;
 
@@ -80,6 +83,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                 List.copyOf(config.controllers().keySet()),
                 settings.get(Settings.WINDOW_BYTES),
                 (long) settings.get(Settings.CATCH_UP_MB_PER_SECOND) << 20,
+                COPY_REPLY_BYTES,
                 (int) (heapBytes / HEAP_BYTES_PER_PRODUCER));
         this.engine = new Engine(engineConfig, this, store);
     }

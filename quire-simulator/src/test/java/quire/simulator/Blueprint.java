@@ -16,6 +16,7 @@ public final class Blueprint {
     long graceMillis = Duration.ofMinutes(10).toMillis();
     int windowBytes = 64 << 10;
     long catchUpBytesPerSecond = 1 << 20;
+    int copyReplyBytes = 1 << 20;
     int maxProducers = 100_000;
 
     @Nullable
@@ -55,6 +56,11 @@ public final class Blueprint {
 
     public Blueprint catchUpBytesPerSecond(long bytes) {
         catchUpBytesPerSecond = bytes;
+        return this;
+    }
+
+    public Blueprint copyReplyBytes(int bytes) {
+        copyReplyBytes = bytes;
         return this;
     }
 

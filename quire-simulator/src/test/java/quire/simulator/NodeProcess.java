@@ -83,6 +83,7 @@ final class NodeProcess implements Host {
                 IntStream.range(0, blueprint.voters).boxed().toList(),
                 blueprint.windowBytes,
                 blueprint.catchUpBytesPerSecond,
+                blueprint.copyReplyBytes,
                 blueprint.maxProducers);
     }
 

@@ -55,6 +55,7 @@ final class Schedule {
         blueprint.networkMicros = dice.between(100, 20_000);
         blueprint.flushMicros = dice.between(200, 20_000);
         blueprint.windowBytes = (int) dice.between(4 << 10, 128 << 10);
+        blueprint.copyReplyBytes = blueprint.windowBytes / 4;
         return blueprint;
     }
 

@@ -41,6 +41,10 @@ public final class SimulatedNetwork {
             kept.remove().run();
         }
 
+        public void loseOldest() {
+            kept.remove();
+        }
+
         public void deliver() {
             close();
             while (!kept.isEmpty()) {

@@ -87,11 +87,6 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public void flush() {
-        store.flush();
-    }
-
-    @Override
     public void tick(long nowMillis) {
         store.tick(nowMillis);
     }

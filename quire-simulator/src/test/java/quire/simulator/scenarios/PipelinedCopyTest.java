@@ -1,0 +1,32 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import quire.simulator.SimulatedCluster;
+
+class PipelinedCopyTest extends OneJournalStory {
+    PipelinedCopyTest() {
+        super(SimulatedCluster.withNodes(6).copyReplyBytes(4 << 10));
+    }
+
+    @Test
+    void oneRequestBringsSeveralRepliesAndALostOneLeavesNoHole() {
+        c.wipeDisk();
+        var written = orders.fill(200);
+        var replies = cluster.network()
+                .hold(sent -> sent.to() == c.id()
+                        && sent.message().getClass().getSimpleName().equals("SomeBatches"));
+        c.start();
+        cluster.runUntil(() -> replies.size() == 8, ofSeconds(1));
+
+        replies.deliverOldest();
+        replies.loseOldest();
+        replies.deliver();
+        cluster.healAndSettle();
+
+        assertThat(c.broker().status().counters().copiedBytes()).isBetween(200L * 500, 200L * 600);
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(written);
+    }
+}
