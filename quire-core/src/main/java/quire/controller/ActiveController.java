@@ -1,6 +1,5 @@
 package quire.controller;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,8 +46,7 @@ final class ActiveController {
     private final Executor thread;
     private final FailureDetector detector;
     private final Elections elections;
-    private final LeaderBalancer balancer;
-    private final ReplicaMover mover;
+    private final Balancing balancing;
     private final Map<Integer, From<Hello>> hellos = new TreeMap<>();
     private final Set<From<JournalRequest>> journalRequests = new LinkedHashSet<>();
     private final AdminQueue adminRequests = new AdminQueue();
@@ -77,8 +75,7 @@ final class ActiveController {
         this.thread = thread;
         this.detector = new FailureDetector(config);
         this.elections = new Elections(detector);
-        this.balancer = new LeaderBalancer(detector);
-        this.mover = new ReplicaMover(detector);
+        this.balancing = new Balancing(detector);
         this.nameReuse = new NameReuse(state);
     }
 
@@ -104,15 +101,15 @@ final class ActiveController {
             return;
         }
         switch (message) {
-            case Pong(boolean stopping, long version, var loads) -> {
-                detector.answered(node, stopping);
-                balancer.report(node.id(), loads);
-                nameReuse.nodeHas(node.id(), version);
+            case Pong pong -> {
+                detector.answered(node, pong.stopping());
+                balancing.report(node.id(), pong);
+                nameReuse.nodeHas(node.id(), pong.version());
                 if (adminRequests.holdsAny() && nameReuse.isSafe()) {
                     adminRequests.releaseHeld();
                     decideSoon();
                 }
-                if (stopping && node.liveness() == NodeInfo.Liveness.LIVE) {
+                if (pong.stopping() && node.liveness() == NodeInfo.Liveness.LIVE) {
                     decideSoon();
                 }
             }
@@ -225,10 +222,9 @@ final class ActiveController {
     }
 
     private void balance(Draft draft) {
-        List<Yield> yields = new ArrayList<>(mover.advance(draft));
-        yields.addAll(balancer.plan(draft.topology()));
-        yields.forEach(request ->
-                network.send(draft.topology().journal(request.journal()).leader(), request));
+        for (Yield request : balancing.plan(draft)) {
+            network.send(draft.topology().journal(request.journal()).leader(), request);
+        }
     }
 
     private List<AdminQueue.Answer> administer(Draft draft) {

@@ -1,128 +1,85 @@
 package quire.controller;
 
-import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import java.util.ArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.ToDoubleFunction;
-import quire.controller.ControlMessage.Load;
-import quire.controller.ControlMessage.Yield;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
- * Evens out leadership by the journals' number and measured load, a few journals at a time. Each move makes hundreds of
- * partitions' clients look for their leader, so under load it corrects only what is clearly uneven, and then keeps still.
+ * Evens out leadership by choosing journals' homes; {@link Homecoming} then makes the handovers. Each one sends hundreds
+ * of partitions' clients looking for their leader, so it corrects only what is clearly and lastingly uneven.
  */
 final class LeaderBalancer {
-    private static final int MOVES_PER_NODE = 3;
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
+    private static final int PATIENCE_SECONDS = 10;
 
-    /** The load that weighs as much as one idle journal, at the least. Far below it, counting journals is enough. */
-    private static final double LEAST_LOAD_UNIT = 500_000;
+    /** For which a journal that has been moved stays put. */
+    private static final int REST_SECONDS = 60;
 
-    /** Under load, a node within this share of the mean is left alone. */
-    private static final double TOLERANCE = 0.25;
-
-    private static final double SMOOTHING = 0.25;
-
-    /** Plans for which a journal that has been moved stays put. */
-    private static final int SETTLING_PLANS = 30;
+    private record Move(JournalRow row, int to, double gain) {}
 
     private final FailureDetector detector;
-    private final Map<Integer, List<Load>> reportsByNode = new HashMap<>();
+    private final JournalWeights weights;
+    private final Outliers outliers = new Outliers(PATIENCE_SECONDS);
+    private final Int2LongOpenHashMap restsUntil = new Int2LongOpenHashMap();
+    private long second;
 
-    /** Kept here and not by leaders, whose first reports would make a journal look idle after every move. */
-    private double[] loads = new double[0];
-
-    private final Map<Integer, Move> lastMoves = new HashMap<>();
-    private long plans;
-
-    private record Move(long plan, int successor) {}
-
-    LeaderBalancer(FailureDetector detector) {
+    LeaderBalancer(FailureDetector detector, JournalWeights weights) {
         this.detector = detector;
+        this.weights = weights;
     }
 
-    void report(int node, List<Load> reported) {
-        reportsByNode.put(node, reported);
-    }
-
-    /** Called about once a second. */
-    List<Yield> plan(Topology topology) {
-        plans++;
-        double meanLoad = updateLoads(topology.journals().size());
-        boolean idle = meanLoad < LEAST_LOAD_UNIT / 100;
-        double unit = Math.max(LEAST_LOAD_UNIT, meanLoad / 3);
-        ToDoubleFunction<JournalRow> weight = row -> idle ? 1 : 1 + loads[row.id()] / unit;
-        Int2DoubleOpenHashMap burden = new Int2DoubleOpenHashMap();
-        topology.journals().forEach(row -> burden.addTo(row.leader(), weight.applyAsDouble(row)));
-        double mean = topology.nodes().values().stream()
-                .filter(NodeInfo::takesWork)
-                .mapToDouble(node -> burden.get(node.id()))
-                .average()
-                .orElse(0);
-        double slack = idle ? 0 : TOLERANCE * mean;
-
-        Int2IntOpenHashMap moves = new Int2IntOpenHashMap();
-        List<Yield> plan = new ArrayList<>();
-        // The busiest nodes' heaviest journals first, since that takes the fewest moves.
-        Comparator<JournalRow> order = Comparator.comparingDouble((JournalRow row) -> burden.get(row.leader()))
-                .thenComparingDouble(weight)
-                .reversed();
-        for (JournalRow row :
-                topology.journals().stream().filter(this::mayMove).sorted(order).toList()) {
-            Optional<Integer> successor = topology.inSyncNodes(row).stream()
-                    .filter(node -> node != row.leader()
-                            && node != row.leaving()
-                            && isTrusted(node, topology)
-                            && moves.get(node.intValue()) < MOVES_PER_NODE)
-                    .min(Comparator.comparingDouble(node -> burden.get(node.intValue())));
-            if (successor.isEmpty()) {
-                continue;
-            }
-            int to = successor.get();
-            boolean uneven = burden.get(row.leader()) > mean + slack || burden.get(to) < mean - slack;
-            boolean helps =
-                    burden.get(to) + weight.applyAsDouble(row) < burden.get(row.leader()) - Math.max(0.5, slack / 2);
-            if (uneven && helps) {
-                burden.addTo(row.leader(), -weight.applyAsDouble(row));
-                burden.addTo(to, weight.applyAsDouble(row));
-                moves.addTo(to, 1);
-                plan.add(new Yield(row.id(), row.epoch(), to));
-                if (!idle) {
-                    lastMoves.put(row.id(), new Move(plans, to));
-                }
-            }
+    /** Called once a second while the cluster is calm. */
+    void plan(Draft draft) {
+        second++;
+        Spread spread = new Spread(
+                draft.nodes().stream()
+                        .filter(NodeInfo::takesWork)
+                        .map(NodeInfo::id)
+                        .collect(Collectors.toSet()),
+                draft.journals().stream()
+                        .map(row -> new Spread.Piece(row.home(), weights.of(row)))
+                        .toList());
+        if (!outliers.observe(spread)) {
+            return;
         }
-        return plan;
+        for (var best = bestMove(draft, spread, false); best.isPresent(); best = bestMove(draft, spread, true)) {
+            JournalRow row = best.get().row();
+            int to = best.get().to();
+            LOG.info(
+                    "Node {} is to lead journal {} (weight {}): it leads {}% of its share, and node {} leads {}%",
+                    to,
+                    row.id(),
+                    Math.round(10 * weights.of(row)) / 10.0,
+                    Math.round(100 * spread.on(to)),
+                    row.home(),
+                    Math.round(100 * spread.on(row.home())));
+            spread.move(weights.of(row), row.home(), to);
+            restsUntil.put(row.id(), second + REST_SECONDS);
+            draft.put(row.withHome(to));
+        }
     }
 
-    /** Returns the mean. */
-    private double updateLoads(int journals) {
-        loads = Arrays.copyOf(loads, journals);
-        Arrays.setAll(loads, journal -> loads[journal] * (1 - SMOOTHING));
-        reportsByNode.values().stream()
-                .flatMap(List::stream)
-                .filter(load -> load.journal() >= 0 && load.journal() < journals)
-                .forEach(load -> loads[load.journal()] += SMOOTHING * load.costPerSecond());
-        reportsByNode.clear();
-        return Arrays.stream(loads).average().orElse(0);
+    private Optional<Move> bestMove(Draft draft, Spread spread, boolean started) {
+        return draft.journals().stream()
+                .filter(row -> row.leader() == row.home()
+                        && row.leaving() == JournalRow.NOBODY
+                        && second >= restsUntil.get(row.id()))
+                .flatMap(row -> movesOf(row, draft.topology(), spread, started))
+                .max(Comparator.comparingDouble(Move::gain));
     }
 
-    private boolean mayMove(JournalRow row) {
-        Move last = lastMoves.get(row.id());
-        return row.hasLeader()
-                && (last == null || last.successor() != row.leader() || plans > last.plan() + SETTLING_PLANS);
-    }
-
-    private boolean isTrusted(int node, Topology topology) {
-        NodeInfo info = topology.node(node);
-        return info != null && detector.isTrusted(info);
+    private Stream<Move> movesOf(JournalRow row, Topology topology, Spread spread, boolean started) {
+        double weight = weights.of(row);
+        return topology.inSyncNodes(row).stream()
+                .filter(to -> outliers.justify(weight, row.home(), to, spread, started))
+                .filter(to -> topology.node(to) instanceof NodeInfo node && detector.isTrusted(node))
+                .map(to -> new Move(row, to, spread.gain(weight, row.home(), to)));
     }
 }

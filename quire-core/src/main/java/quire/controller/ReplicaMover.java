@@ -78,13 +78,14 @@ final class ReplicaMover {
             return false;
         }
         // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
-        draft.put(row.withLeader(row.leader())
+        JournalRow rest = row.withLeader(row.leader())
                 .withReplicas(
                         row.replicas().stream()
                                 .filter(replica -> replica != node)
                                 .toList(),
                         JournalRow.NOBODY)
-                .withInSync(members));
+                .withInSync(members);
+        draft.put(node == row.home() && row.hasLeader() ? rest.withHome(row.leader()) : rest);
         return true;
     }
 
@@ -130,7 +131,7 @@ final class ReplicaMover {
         return holders.stream()
                 .filter(node -> healthy && placement.replicasOn(node.id()) >= fewest + 2)
                 .sorted(Comparator.comparingInt((NodeInfo node) -> -placement.replicasOn(node.id()))
-                        .thenComparing(node -> node.id() == row.leader()))
+                        .thenComparing(node -> node.id() == row.home()))
                 .toList();
     }
 

@@ -1,5 +1,6 @@
 package quire.model;
 
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with every change, for compare-and-set
  * @param epoch rises whenever the leader changes or a replica goes; it is also the leader epoch that clients see
  * @param leader a node in {@code inSync}, or {@link #NOBODY}
- * @param replicas three nodes, or four while one takes over from {@code leaving}
+ * @param replicas three nodes, the {@link #home} first, or four while the last takes over from {@code leaving}
  * @param inSync at least two members, each of which has flushed everything committed. Some may have stopped since.
  * @param leaving the replica that is dropped once its successor is in sync, or {@link #NOBODY}
  * @param lossEpoch the epoch in which an operator last accepted loss, or 0. Older logs may disagree with today's.
@@ -29,6 +30,11 @@ public record JournalRow(
 
     public boolean hasLeader() {
         return leader != NOBODY;
+    }
+
+    /** The node that should lead it. Another stands in while that one can't. */
+    public int home() {
+        return replicas.getFirst();
     }
 
     public boolean isLedBy(Member member) {
@@ -67,6 +73,14 @@ public record JournalRow(
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
         return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch);
+    }
+
+    public JournalRow withHome(int replica) {
+        return withReplicas(
+                replicas.stream()
+                        .sorted(Comparator.comparing(node -> node != replica))
+                        .toList(),
+                leaving);
     }
 
     public JournalRow withLossAccepted() {

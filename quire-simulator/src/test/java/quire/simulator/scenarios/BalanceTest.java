@@ -73,6 +73,27 @@ class BalanceTest {
     }
 
     @Test
+    void aNodesAbsenceMovesOnlyTheJournalsThatItLedAndTheyAllComeBack() {
+        for (SimulatedNode node : cluster.nodes()) {
+            cluster.healAndSettle();
+            var leaders = partitions.stream().map(SimulatedPartition::leader).toList();
+            var bystanders = partitions.stream()
+                    .filter(partition -> partition.leader() != node)
+                    .toList();
+            var theirLeaders =
+                    bystanders.stream().map(SimulatedPartition::leader).toList();
+
+            node.kill();
+            cluster.runFor(ofSeconds(15));
+            assertThat(bystanders).map(SimulatedPartition::leader).isEqualTo(theirLeaders);
+
+            node.restart();
+            cluster.runFor(ofSeconds(15));
+            assertThat(partitions).map(SimulatedPartition::leader).isEqualTo(leaders);
+        }
+    }
+
+    @Test
     void aFlappingNodeIsHeldBackForLonger() {
         for (int flaps = 0; flaps < 4; flaps++) {
             last.restart();

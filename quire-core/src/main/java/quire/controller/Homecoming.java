@@ -1,0 +1,88 @@
+package quire.controller;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.ControlMessage.Yield;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/**
+ * Hands each journal's leadership to its {@linkplain JournalRow#home home} whenever that node can take it. So a node
+ * that restarts gets back just the journals that it led, and no other journal is touched.
+ */
+final class Homecoming {
+    private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
+    private static final int ARRIVALS_PER_SECOND = 2;
+
+    /** A journal whose home can't lead it for this long settles where it is. */
+    private static final int PATIENCE_SECONDS = 300;
+
+    /** After a failure, clients send what they have saved up, and measured loads mislead. */
+    private static final int AFTERMATH_SECONDS = 20;
+
+    private final FailureDetector detector;
+    private final JournalWeights weights;
+    private final Int2IntOpenHashMap secondsAway = new Int2IntOpenHashMap();
+    private int calmSeconds = AFTERMATH_SECONDS;
+
+    Homecoming(FailureDetector detector, JournalWeights weights) {
+        this.detector = detector;
+        this.weights = weights;
+    }
+
+    /** Whether no journal has lately been driven from its home. Until then, what looks uneven will mend by itself. */
+    boolean isCalm() {
+        return calmSeconds >= AFTERMATH_SECONDS;
+    }
+
+    /** Called once a second. */
+    void review(Draft draft) {
+        calmSeconds = Math.min(calmSeconds + 1, AFTERMATH_SECONDS);
+        for (JournalRow row : draft.journals()) {
+            if (!isAway(row) || canGoHome(row, draft.topology())) {
+                secondsAway.remove(row.id());
+            } else if (secondsAway.addTo(row.id(), 1) < PATIENCE_SECONDS) {
+                calmSeconds = 0;
+            } else if (row.hasLeader() && row.leaving() == JournalRow.NOBODY) {
+                LOG.info(
+                        "Journal {} stays with node {}: node {} has been unable to lead it for {} s",
+                        row.id(),
+                        row.leader(),
+                        row.home(),
+                        PATIENCE_SECONDS);
+                draft.put(row.withHome(row.leader()));
+            }
+        }
+    }
+
+    /** A second's handovers. The lightest go first, to warm up a new process before the heavy ones reach it. */
+    List<Yield> handovers(Topology topology) {
+        List<JournalRow> ready = topology.journals().stream()
+                .filter(row -> row.hasLeader() && isAway(row) && canGoHome(row, topology))
+                .sorted(Comparator.comparingDouble(weights::of))
+                .toList();
+        Int2IntOpenHashMap arrivals = new Int2IntOpenHashMap();
+        List<Yield> yields = new ArrayList<>();
+        for (JournalRow row : ready) {
+            if (arrivals.addTo(row.home(), 1) < ARRIVALS_PER_SECOND) {
+                yields.add(new Yield(row.id(), row.epoch(), row.home()));
+            }
+        }
+        return yields;
+    }
+
+    private static boolean isAway(JournalRow row) {
+        return row.leader() != row.home() && row.leaving() != row.home();
+    }
+
+    private boolean canGoHome(JournalRow row, Topology topology) {
+        return topology.node(row.home()) instanceof NodeInfo home
+                && detector.isTrusted(home)
+                && row.inSync().contains(home.member());
+    }
+}
