@@ -299,7 +299,7 @@ final class HostedJournal {
                 replica.committedEnd(),
                 replica.end(),
                 leadership == null ? 0 : leadership.leader().lagEntries(),
-                replica.state().partitions().size(),
+                replica.state().partitionCount(),
                 replica.state().producers().size(),
                 waitingFor);
     }

@@ -1,6 +1,7 @@
 package quire.model;
 
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,11 @@ public final class ByteReader {
         int length = count();
         buffer.position(buffer.position() + length);
         return buffer.slice(buffer.position() - length, length);
+    }
+
+    /** Taking many from it at once is one copy, which is quick even before anything is compiled. */
+    public LongBuffer words() {
+        return view().asLongBuffer();
     }
 
     public String string() {

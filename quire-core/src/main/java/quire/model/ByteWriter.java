@@ -1,6 +1,7 @@
 package quire.model;
 
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collection;
@@ -42,6 +43,14 @@ public final class ByteWriter {
     /** A length, then the bytes. */
     public ByteWriter bytes(byte[] value) {
         room(4 + value.length).putInt(value.length).put(value);
+        return this;
+    }
+
+    /** Like {@link #bytes}, for all that remains of the numbers. */
+    public ByteWriter words(LongBuffer words) {
+        int length = Long.BYTES * words.remaining();
+        room(4 + length).putInt(length).asLongBuffer().put(words);
+        buffer.position(buffer.position() + length);
         return this;
     }
 

@@ -1,25 +1,66 @@
 package quire.model;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A concurrent map by partition id. Ids differ mostly in bits that a plain hash table ignores, which made look-ups slower
- * the more partitions there were, so it mixes them first. The mixing is one to one.
+ * A map by partition id that one thread writes and any may read. It is two arrays, with no objects of its own, so it is
+ * quick to fill at a restart and costs the collector little.
+ *
+ * <p>A slot's id is set before its first value and never changes, which is all that readers rely on. So a removal only
+ * marks the slot, and the marks go when the table is next replaced.
  */
 public final class PartitionMap<V> {
-    private final Map<Long, V> values = new ConcurrentHashMap<>();
+    private static final Object REMOVED = new Object();
+    private static final int MIN_SLOTS = 16;
 
-    public @Nullable V get(long partitionId) {
-        return values.get(HashCommon.mix(partitionId));
+    private record Table(long[] ids, AtomicReferenceArray<@Nullable Object> values) {
+        Table(int slots) {
+            this(new long[slots], new AtomicReferenceArray<>(slots));
+        }
+
+        /** Ids differ mostly in their high bits, so they are mixed first. */
+        int firstSlot(long id) {
+            return (int) HashCommon.mix(id) & (ids.length - 1);
+        }
+
+        int after(int slot) {
+            return (slot + 1) & (ids.length - 1);
+        }
+
+        /** The id's slot, or the empty one that it would get. For the writer. */
+        int slotOf(long id) {
+            int slot = firstSlot(id);
+            while (ids[slot] != id && values.getPlain(slot) != null) {
+                slot = after(slot);
+            }
+            return slot;
+        }
     }
 
-    /** For a map that only one thread writes. */
+    private volatile Table table = new Table(MIN_SLOTS);
+    private int size;
+    private int usedSlots;
+
+    public @Nullable V get(long partitionId) {
+        Table now = table;
+        for (int slot = now.firstSlot(partitionId); ; slot = now.after(slot)) {
+            Object held = now.values.get(slot);
+            if (held == null || now.ids[slot] == partitionId) {
+                return valueOf(held);
+            }
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable V valueOf(@Nullable Object held) {
+        return held == REMOVED ? null : (V) held;
+    }
+
     public V getOrCreate(long partitionId, LongFunction<V> create) {
         V value = get(partitionId);
         if (value == null) {
@@ -30,14 +71,68 @@ public final class PartitionMap<V> {
     }
 
     public void put(long partitionId, V value) {
-        values.put(HashCommon.mix(partitionId), value);
+        if (3L * usedSlots >= 2L * table.ids.length) {
+            rebuildFor(size);
+        }
+        Table now = table;
+        int slot = now.slotOf(partitionId);
+        Object held = now.values.getPlain(slot);
+        if (held == null) {
+            now.ids[slot] = partitionId;
+            usedSlots++;
+        }
+        size += valueOf(held) == null ? 1 : 0;
+        now.values.setRelease(slot, value);
     }
 
     public void remove(long partitionId) {
-        values.remove(HashCommon.mix(partitionId));
+        Table now = table;
+        int slot = now.slotOf(partitionId);
+        if (valueOf(now.values.getPlain(slot)) != null) {
+            now.values.setRelease(slot, REMOVED);
+            if (--size < now.ids.length / 16 && now.ids.length > MIN_SLOTS) {
+                rebuildFor(size);
+            }
+        }
     }
 
-    public Collection<V> values() {
-        return Collections.unmodifiableCollection(values.values());
+    /** Spares a map that will hold this many the steps of growing. */
+    public void expect(int count) {
+        if (3L * count >= 2L * table.ids.length) {
+            rebuildFor(count);
+        }
+    }
+
+    private void rebuildFor(int count) {
+        Table old = table;
+        Table next = new Table(Math.max(MIN_SLOTS, HashCommon.arraySize(count, 0.5f)));
+        for (int slot = 0; slot < old.ids.length; slot++) {
+            V value = valueOf(old.values.getPlain(slot));
+            if (value != null) {
+                int to = next.slotOf(old.ids[slot]);
+                next.ids[to] = old.ids[slot];
+                next.values.setPlain(to, value);
+            }
+        }
+        usedSlots = size;
+        table = next;
+    }
+
+    /** For the writer. */
+    public int size() {
+        return size;
+    }
+
+    /** A copy, in no particular order. */
+    public List<V> values() {
+        Table now = table;
+        List<V> values = new ArrayList<>(size);
+        for (int slot = 0; slot < now.ids.length; slot++) {
+            V value = valueOf(now.values.get(slot));
+            if (value != null) {
+                values.add(value);
+            }
+        }
+        return values;
     }
 }

@@ -2,6 +2,7 @@ package quire.partition;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,20 +12,23 @@ import quire.model.Batches;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
+import quire.model.MalformedException;
 import quire.model.OffsetRange;
 import quire.model.PartitionMap;
 import quire.model.Payload;
 
 /** The partitions of one journal after its entries before {@link #position}. The engine thread changes it. */
 public final class JournalState {
+    private static final int PARTITIONS_READ_AT_ONCE = 128;
+
     private final PartitionMap<Partition> partitions = new PartitionMap<>();
     private final ProducerTable producers = new ProducerTable();
     private long position;
     private int epoch;
     private long timeMillis;
+    private long retainedBytes;
 
     private LongOpenHashSet changedPartitions = new LongOpenHashSet();
-    private long changesFromPosition;
 
     /** How many entries have been applied. */
     public long position() {
@@ -46,6 +50,16 @@ public final class JournalState {
         return partitions.get(id);
     }
 
+    public int partitionCount() {
+        return partitions.size();
+    }
+
+    /** The size of all its partitions' retained batches. */
+    public long retainedBytes() {
+        return retainedBytes;
+    }
+
+    /** A copy. Any thread may ask. */
     public Collection<Partition> partitions() {
         return partitions.values();
     }
@@ -68,37 +82,62 @@ public final class JournalState {
 
     /** Other threads see a batch's offsets as soon as this is called, so it must be readable by then. */
     public void apply(Entry entry) {
-        if (entry.position() != position) {
-            throw new IllegalStateException("expected entry " + position + ", not " + entry.position());
+        if (entry.payload() instanceof Payload.Batch batch) {
+            append(entry, batch, batch.bytes().length);
+            return;
         }
-        switch (entry.payload()) {
-            case Payload.Batch batch -> append(entry, batch);
-            case Payload.Trims(var trims) -> trims.forEach(this::trim);
-            case Payload.DeletePartitions(var ids) -> {
-                ids.forEach(partitions::remove);
-                changedPartitions.addAll(ids);
+        advanceOver(entry);
+        if (entry.payload() instanceof Payload.Trims(var trims)) {
+            for (Payload.Trim trim : trims) {
+                trim(trim);
             }
-            case Payload.ExpireProducers(long beforePosition) -> producers.expireBefore(beforePosition);
-            case Payload.EpochStart _ -> {}
+        } else if (entry.payload() instanceof Payload.DeletePartitions(var ids)) {
+            ids.forEach(this::remove);
+            changedPartitions.addAll(ids);
+        } else if (entry.payload() instanceof Payload.ExpireProducers(long beforePosition)) {
+            producers.expireBefore(beforePosition);
         }
-        position++;
-        epoch = entry.epoch();
-        timeMillis = entry.timeMillis();
     }
 
-    private void append(Entry entry, Payload.Batch batch) {
-        partitions.getOrCreate(batch.partitionId(), Partition::new).append(batch.bytes(), entry.timeMillis());
+    /** Applies an entry that holds a batch of this size, of which only the header need be at hand. */
+    public void append(Entry entry, Payload.Batch batch, int sizeBytes) {
+        advanceOver(entry);
+        partitionFor(batch.partitionId()).append(batch.bytes(), sizeBytes, entry.timeMillis());
+        retainedBytes += sizeBytes;
         changedPartitions.add(batch.partitionId());
         if (Batches.producerId(batch.bytes()) >= 0) {
             producers.record(entry, batch);
         }
     }
 
+    private void advanceOver(Entry entry) {
+        if (entry.position() != position) {
+            throw new IllegalStateException("expected entry " + position + ", not " + entry.position());
+        }
+        position++;
+        epoch = entry.epoch();
+        timeMillis = entry.timeMillis();
+    }
+
+    private Partition partitionFor(long id) {
+        return partitions.getOrCreate(id, Partition::new);
+    }
+
     private void trim(Payload.Trim trim) {
         Partition partition = partitions.get(trim.partitionId());
         if (partition != null) {
+            retainedBytes -= partition.retainedBytes();
             partition.trim(trim);
+            retainedBytes += partition.retainedBytes();
             changedPartitions.add(trim.partitionId());
+        }
+    }
+
+    private void remove(long id) {
+        Partition partition = partitions.get(id);
+        if (partition != null) {
+            retainedBytes -= partition.retainedBytes();
+            partitions.remove(id);
         }
     }
 
@@ -133,7 +172,9 @@ public final class JournalState {
 
     /** The whole state, for {@link #decode}. */
     public byte[] encode() {
-        return encode(partitions.values(), List.of(), 0);
+        ByteWriter out = startEncoding(partitions.values(), List.of());
+        producers.writeAll(out);
+        return out.toArray();
     }
 
     /** What changed since the last call, or since decoding, for {@link #applyChanges}. Idle partitions cost nothing. */
@@ -148,20 +189,23 @@ public final class JournalState {
                 changed.add(partition);
             }
         });
-        byte[] changes = encode(changed, deleted, changesFromPosition);
         changedPartitions = new LongOpenHashSet();
-        changesFromPosition = position;
-        return changes;
+        ByteWriter out = startEncoding(changed, deleted);
+        producers.writeChanges(out);
+        return out.toArray();
     }
 
-    private byte[] encode(Collection<Partition> present, List<Long> deleted, long producersFromPosition) {
-        ByteWriter out = new ByteWriter(64 + 48 * present.size())
+    private ByteWriter startEncoding(List<Partition> present, List<Long> deleted) {
+        long[] words = new long[Partition.WORDS * present.size()];
+        for (int i = 0; i < present.size(); i++) {
+            present.get(i).write(words, Partition.WORDS * i);
+        }
+        return new ByteWriter(64 + Long.BYTES * words.length)
                 .int64(position)
                 .int32(epoch)
-                .int64(timeMillis);
-        out.list(present, Partition::write).list(deleted, (id, o) -> o.int64(id));
-        producers.writeChangesFrom(producersFromPosition, out);
-        return out.toArray();
+                .int64(timeMillis)
+                .words(LongBuffer.wrap(words))
+                .list(deleted, (id, o) -> o.int64(id));
     }
 
     public static JournalState decode(byte[] encoded) {
@@ -176,9 +220,32 @@ public final class JournalState {
         position = in.int64();
         epoch = in.int32();
         timeMillis = in.int64();
-        in.list(Partition::read).forEach(partition -> partitions.put(partition.id(), partition));
-        in.list(ByteReader::int64).forEach(partitions::remove);
+        readPartitions(in.words());
+        for (int deleted = in.count(); deleted > 0; deleted--) {
+            remove(in.int64());
+        }
         producers.readChanges(in);
-        changesFromPosition = position;
+    }
+
+    private void readPartitions(LongBuffer encoded) {
+        if (encoded.remaining() % Partition.WORDS != 0) {
+            throw new MalformedException("the last partition is incomplete");
+        }
+        partitions.expect(encoded.remaining() / Partition.WORDS);
+        long[] words = new long[Math.min(encoded.remaining(), PARTITIONS_READ_AT_ONCE * Partition.WORDS)];
+        while (encoded.hasRemaining()) {
+            int count = Math.min(encoded.remaining(), words.length);
+            encoded.get(words, 0, count);
+            for (int at = 0; at < count; at += Partition.WORDS) {
+                readPartition(words, at);
+            }
+        }
+    }
+
+    private void readPartition(long[] words, int at) {
+        Partition partition = partitionFor(words[at]);
+        retainedBytes -= partition.retainedBytes();
+        partition.read(words, at);
+        retainedBytes += partition.retainedBytes();
     }
 }

@@ -1,12 +1,13 @@
 package quire.partition;
 
 import quire.model.Batches;
-import quire.model.ByteReader;
-import quire.model.ByteWriter;
 import quire.model.Payload;
 
 /** All that a partition costs in memory. One that was never written to doesn't even have this. */
 public final class Partition {
+    /** How many numbers it takes in a checkpoint. */
+    static final int WORDS = 6;
+
     private final long id;
     private volatile long startOffset;
     private volatile long nextOffset;
@@ -67,7 +68,7 @@ public final class Partition {
         return oldestMillis;
     }
 
-    void append(byte[] batch, long timeMillis) {
+    void append(byte[] batch, int sizeBytes, long timeMillis) {
         if (Batches.baseOffset(batch) != nextOffset) {
             throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
                     .formatted(id, nextOffset, Batches.baseOffset(batch)));
@@ -75,7 +76,7 @@ public final class Partition {
         if (isEmpty()) {
             oldestMillis = timeMillis;
         }
-        bytesEver += batch.length;
+        bytesEver += sizeBytes;
         worthTrimming = true;
         nextOffset = Batches.baseOffset(batch) + Batches.recordCount(batch);
     }
@@ -89,22 +90,21 @@ public final class Partition {
         }
     }
 
-    void write(ByteWriter out) {
-        out.int64(id)
-                .int64(startOffset)
-                .int64(nextOffset)
-                .int64(bytesBeforeStart)
-                .int64(bytesEver)
-                .int64(oldestMillis);
+    void write(long[] words, int at) {
+        words[at] = id;
+        words[at + 1] = startOffset;
+        words[at + 2] = nextOffset;
+        words[at + 3] = bytesBeforeStart;
+        words[at + 4] = bytesEver;
+        words[at + 5] = oldestMillis;
     }
 
-    static Partition read(ByteReader in) {
-        Partition partition = new Partition(in.int64());
-        partition.startOffset = in.int64();
-        partition.nextOffset = in.int64();
-        partition.bytesBeforeStart = in.int64();
-        partition.bytesEver = in.int64();
-        partition.oldestMillis = in.int64();
-        return partition;
+    /** @param at where its id is */
+    void read(long[] words, int at) {
+        startOffset = words[at + 1];
+        nextOffset = words[at + 2];
+        bytesBeforeStart = words[at + 3];
+        bytesEver = words[at + 4];
+        oldestMillis = words[at + 5];
     }
 }

@@ -2,9 +2,6 @@ package quire.partition;
 
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
-import quire.model.ByteReader;
-import quire.model.ByteWriter;
-import quire.model.MalformedException;
 
 /**
  * A producer's last five batches in one partition. Immutable.
@@ -14,7 +11,7 @@ import quire.model.MalformedException;
  * @param batches oldest first, two numbers each: base sequence and record count packed together, then base offset
  */
 record ProducerHistory(short epoch, long position, long timeMillis, long[] batches) {
-    private static final int BATCHES_KEPT = 5;
+    static final int BATCHES_KEPT = 5;
     static final long NOT_SEEN = -1;
 
     static ProducerHistory after(@Nullable ProducerHistory before, byte[] batch, long position, long timeMillis) {
@@ -58,27 +55,5 @@ record ProducerHistory(short epoch, long position, long timeMillis, long[] batch
 
     private static long sequences(byte[] batch) {
         return (long) Batches.baseSequence(batch) << 32 | Batches.recordCount(batch);
-    }
-
-    void write(ByteWriter out) {
-        out.int32(epoch).int64(position).int64(timeMillis).int8(batches.length / 2);
-        for (long number : batches) {
-            out.int64(number);
-        }
-    }
-
-    static ProducerHistory read(ByteReader in) {
-        short epoch = (short) in.int32();
-        long position = in.int64();
-        long timeMillis = in.int64();
-        int count = in.int8();
-        if (count < 1 || count > BATCHES_KEPT) {
-            throw new MalformedException("a producer can't have " + count + " remembered batches");
-        }
-        long[] batches = new long[2 * count];
-        for (int i = 0; i < batches.length; i++) {
-            batches[i] = in.int64();
-        }
-        return new ProducerHistory(epoch, position, timeMillis, batches);
     }
 }

@@ -1,21 +1,58 @@
 package quire.partition;
 
-import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.LongBuffer;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
+import quire.model.MalformedException;
 import quire.model.Payload;
 
-/** The idempotent producers of one journal, least recently heard from first. */
+/**
+ * The idempotent producers of one journal, as rows in one array, least recently heard from first. A producer that writes
+ * again gets a new row at the end, and its old one is squeezed out when the array is next full. Checkpoints hold the same
+ * rows, so a restart copies them in bulk and has only to hash them.
+ *
+ * <pre>
+ * word field
+ *    0 partition
+ *    1 producer
+ *    2 position  of the entry with its latest batch; -1 if the row is out of date
+ *    3 time      that entry's journal time
+ *    4 shape     the producer's epoch in the high half, and the row's length in the low
+ *    5 batches   as in {@link ProducerHistory}
+ * </pre>
+ */
 public final class ProducerTable {
-    private final LinkedHashMap<ProducerKey, ProducerHistory> histories = new LinkedHashMap<>();
+    private static final int PARTITION = 0;
+    private static final int PRODUCER = 1;
+    private static final int POSITION = 2;
+    private static final int TIME = 3;
+    private static final int SHAPE = 4;
+    private static final int BATCHES = 5;
+    private static final int SHORTEST_ROW = BATCHES + 2;
+    private static final int LONGEST_ROW = BATCHES + 2 * ProducerHistory.BATCHES_KEPT;
+    private static final long OUT_OF_DATE = -1;
+
+    private long[] words = {};
+    /** A hash table of where each producer's newest row starts, plus one. It has more slots than there can be rows. */
+    private int[] slots = new int[1];
+
+    private int first;
+    private int end;
+    /** The rows from here on are new since {@link #writeChanges}. */
+    private int firstChanged;
+
+    private int size;
+    private int currentWords;
     private long expiredBeforePosition;
     private long highestExpiredId = -1;
 
     public int size() {
-        return histories.size();
+        return size;
     }
 
     /**
@@ -24,19 +61,28 @@ public final class ProducerTable {
      */
     public long expiryPosition(int keep, long spareFromMillis) {
         long position = 0;
-        int left = histories.size();
-        for (ProducerHistory history : histories.values()) {
-            if (left-- <= keep || history.timeMillis() >= spareFromMillis) {
-                break;
+        int left = size;
+        for (int row = first; row < end; row += lengthOf(row)) {
+            if (isCurrent(row)) {
+                if (left-- <= keep || words[row + TIME] >= spareFromMillis) {
+                    break;
+                }
+                position = words[row + POSITION] + 1;
             }
-            position = history.position() + 1;
         }
         return position;
     }
 
     @Nullable
     ProducerHistory get(ProducerKey key) {
-        return histories.get(key);
+        int row = slots[slotOf(key.partitionId(), key.producerId())] - 1;
+        return row < 0 || !isCurrent(row)
+                ? null
+                : new ProducerHistory(
+                        (short) (words[row + SHAPE] >> 32),
+                        words[row + POSITION],
+                        words[row + TIME],
+                        Arrays.copyOfRange(words, row + BATCHES, row + lengthOf(row)));
     }
 
     /** If not, a producer that is missing here has certainly never written to the partition. */
@@ -46,35 +92,138 @@ public final class ProducerTable {
 
     void record(Entry entry, Payload.Batch batch) {
         var key = new ProducerKey(batch.partitionId(), Batches.producerId(batch.bytes()));
-        histories.putLast(
-                key, ProducerHistory.after(histories.get(key), batch.bytes(), entry.position(), entry.timeMillis()));
+        var history = ProducerHistory.after(get(key), batch.bytes(), entry.position(), entry.timeMillis());
+        int length = BATCHES + history.batches().length;
+        makeRoom(length);
+        words[end + PARTITION] = key.partitionId();
+        words[end + PRODUCER] = key.producerId();
+        words[end + POSITION] = history.position();
+        words[end + TIME] = history.timeMillis();
+        words[end + SHAPE] = (long) history.epoch() << 32 | length;
+        System.arraycopy(history.batches(), 0, words, end + BATCHES, history.batches().length);
+        adoptRow();
     }
 
     void expireBefore(long position) {
         expiredBeforePosition = Math.max(expiredBeforePosition, position);
-        while (!histories.isEmpty() && histories.firstEntry().getValue().position() < position) {
-            highestExpiredId = Math.max(
-                    highestExpiredId, histories.pollFirstEntry().getKey().producerId());
+        while (first < end && words[first + POSITION] < position) {
+            highestExpiredId = Math.max(highestExpiredId, words[first + PRODUCER]);
+            retire(first);
         }
     }
 
-    void writeChangesFrom(long position, ByteWriter out) {
-        var changed = histories.reversed().entrySet().stream()
-                .takeWhile(entry -> entry.getValue().position() >= position)
-                .toList();
-        out.list(
-                changed.reversed(),
-                (entry, o) -> entry.getValue()
-                        .write(o.int64(entry.getKey().partitionId())
-                                .int64(entry.getKey().producerId())));
-        out.int64(expiredBeforePosition).int64(highestExpiredId);
+    private boolean isCurrent(int row) {
+        return words[row + POSITION] != OUT_OF_DATE;
+    }
+
+    private int lengthOf(int row) {
+        return (int) words[row + SHAPE];
+    }
+
+    /** The producer's slot, or the empty one that it would get. */
+    private int slotOf(long partitionId, long producerId) {
+        int slot = ProducerKey.hash(partitionId, producerId) & (slots.length - 1);
+        for (int row = slots[slot] - 1;
+                row >= 0 && (words[row + PARTITION] != partitionId || words[row + PRODUCER] != producerId);
+                row = slots[slot] - 1) {
+            slot = (slot + 1) & (slots.length - 1);
+        }
+        return slot;
+    }
+
+    /** Makes the row that lies at the end its producer's current one. */
+    private void adoptRow() {
+        int slot = slotOf(words[end + PARTITION], words[end + PRODUCER]);
+        int replaced = slots[slot] - 1;
+        slots[slot] = end + 1;
+        size++;
+        currentWords += lengthOf(end);
+        end += lengthOf(end);
+        if (replaced >= 0 && isCurrent(replaced)) {
+            retire(replaced);
+        }
+    }
+
+    private void retire(int row) {
+        words[row + POSITION] = OUT_OF_DATE;
+        size--;
+        currentWords -= lengthOf(row);
+        while (first < end && !isCurrent(first)) {
+            first += lengthOf(first);
+        }
+    }
+
+    /** Afterwards at least a quarter of the array is free, so that each row pays for moving at most three others. */
+    private void makeRoom(int wordCount) {
+        if (wordCount <= words.length - end) {
+            return;
+        }
+        long[] old = words;
+        int needed = currentWords + wordCount;
+        if (needed > old.length / 4 * 3 || needed < old.length / 2) {
+            words = new long[needed + currentWords / 2 + LONGEST_ROW];
+            slots = new int[HashCommon.arraySize(words.length / SHORTEST_ROW + 1, 0.9f)];
+        } else {
+            Arrays.fill(slots, 0);
+        }
+        int oldEnd = end;
+        int oldFirstChanged = firstChanged;
+        int row = first;
+        first = end = firstChanged = size = currentWords = 0;
+        while (row < oldEnd) {
+            int length = (int) old[row + SHAPE];
+            if (old[row + POSITION] != OUT_OF_DATE) {
+                System.arraycopy(old, row, words, end, length);
+                adoptRow();
+                firstChanged = row < oldFirstChanged ? end : firstChanged;
+            }
+            row += length;
+        }
+    }
+
+    void writeAll(ByteWriter out) {
+        write(first, out);
+    }
+
+    /** What changed since the last call, or since {@link #readChanges}. */
+    void writeChanges(ByteWriter out) {
+        write(Math.max(first, firstChanged), out);
+        firstChanged = end;
+    }
+
+    private void write(int fromRow, ByteWriter out) {
+        long[] rows = new long[Math.min(end - fromRow, currentWords)];
+        int count = 0;
+        for (int row = fromRow; row < end; row += lengthOf(row)) {
+            if (isCurrent(row)) {
+                System.arraycopy(words, row, rows, count, lengthOf(row));
+                count += lengthOf(row);
+            }
+        }
+        out.words(LongBuffer.wrap(rows, 0, count)).int64(expiredBeforePosition).int64(highestExpiredId);
     }
 
     void readChanges(ByteReader in) {
-        for (int i = in.count(); i > 0; i--) {
-            histories.putLast(new ProducerKey(in.int64(), in.int64()), ProducerHistory.read(in));
+        LongBuffer rows = in.words();
+        makeRoom(rows.remaining());
+        int newEnd = end + rows.remaining();
+        rows.get(words, end, rows.remaining());
+        while (end < newEnd) {
+            checkRow(newEnd);
+            adoptRow();
         }
+        firstChanged = end;
         expireBefore(in.int64());
         highestExpiredId = in.int64();
+    }
+
+    private void checkRow(int limit) {
+        int length = limit - end < SHORTEST_ROW ? 0 : lengthOf(end);
+        if (length < SHORTEST_ROW
+                || length > Math.min(LONGEST_ROW, limit - end)
+                || (length - BATCHES) % 2 != 0
+                || words[end + POSITION] < 0) {
+            throw new MalformedException("a producer's row is misshapen");
+        }
     }
 }

@@ -65,6 +65,10 @@ record Checkpoint(
             List<Holdings.Truncation> truncations,
             List<Payload.Trim> earlyTrims) {
 
+        static ReplicaImage empty(int key, int journal) {
+            return new ReplicaImage(key, journal, true, List.of(), List.of(), List.of(), List.of(), List.of());
+        }
+
         Holdings toHoldings() {
             JournalState state = new JournalState();
             states.forEach(changes -> state.applyChanges(changes.duplicate()));

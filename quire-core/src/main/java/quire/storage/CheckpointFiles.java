@@ -39,7 +39,7 @@ final class CheckpointFiles {
 
     CheckpointFiles(Disk disk, StoreConfig config) {
         this.disk = disk;
-        this.smallBytes = config.checkpointBytes() / 32;
+        this.smallBytes = config.checkpointBytes() / 4;
     }
 
     static boolean isCheckpoint(String name) {
@@ -47,41 +47,45 @@ final class CheckpointFiles {
     }
 
     /** @param names both, or none if the next checkpoint can't be appended to them */
-    record Newest(Checkpoint checkpoint, List<String> names, long wholeBytes, long length, int count) {}
-
-    /** The newest checkpoint that can be read in full from any one file. */
-    static @Nullable Newest readNewest(Disk disk, SortedMap<String, Long> listing) throws IOException {
-        List<String> names =
-                listing.keySet().stream().filter(CheckpointFiles::isCheckpoint).toList();
-        if (names.size() == 2
-                && names.getFirst().regionMatches(0, names.getLast(), 0, 16)
-                && areAlike(disk, names, listing)) {
-            Newest either = read(disk, names.getFirst(), listing);
-            return either != null && either.length == listing.getOrDefault(names.getFirst(), 0L)
-                    ? new Newest(either.checkpoint, names, either.wholeBytes, either.length, either.count)
-                    : either;
+    record Newest(Checkpoint checkpoint, List<String> names, long wholeBytes, long length, int count) {
+        Newest in(List<String> pair) {
+            return new Newest(checkpoint, pair, wholeBytes, length, count);
         }
-        Newest newest = null;
-        for (String name : names) {
-            Newest last = read(disk, name, listing);
-            newest = last != null && (newest == null || last.checkpoint.sequence() > newest.checkpoint.sequence())
-                    ? last
-                    : newest;
-        }
-        return newest;
     }
 
-    private static boolean areAlike(Disk disk, List<String> pair, SortedMap<String, Long> listing) throws IOException {
-        long length = listing.getOrDefault(pair.getFirst(), 0L);
-        boolean alike = length == listing.getOrDefault(pair.getLast(), 0L);
-        ByteBuffer a = ByteBuffer.allocate((int) Math.min(length, COMPARED_BYTES));
-        ByteBuffer b = ByteBuffer.allocate(a.capacity());
-        for (long position = 0; alike && position < length; position += COMPARED_BYTES) {
-            disk.read(pair.getFirst(), position, a.clear());
-            disk.read(pair.getLast(), position, b.clear());
-            alike = a.flip().equals(b.flip());
+    /**
+     * The newest checkpoint that can be read in full from any one file. Usually only one is read: it is for
+     * {@link #compareAll} to find out whether a twin of the same length is sound too.
+     */
+    static @Nullable Newest readNewest(Disk disk, SortedMap<String, Long> listing) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (String name : listing.keySet()) {
+            if (isCheckpoint(name)) {
+                names.add(name);
+            }
         }
-        return alike;
+        boolean hasOthers = names.size() > 2;
+        Newest newest = null;
+        while (newest == null && !names.isEmpty()) {
+            List<String> pair = new ArrayList<>(List.of(names.removeLast()));
+            if (!names.isEmpty() && names.getLast().regionMatches(0, pair.getFirst(), 0, 16)) {
+                pair.addFirst(names.removeLast());
+            }
+            newest = readPair(disk, pair, listing);
+        }
+        return newest != null && hasOthers ? newest.in(List.of()) : newest;
+    }
+
+    private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing)
+            throws IOException {
+        Newest first = read(disk, pair.getFirst(), listing);
+        long firstLength = listing.getOrDefault(pair.getFirst(), 0L);
+        long secondLength = listing.getOrDefault(pair.getLast(), 0L);
+        if (first != null && first.length >= secondLength) {
+            return pair.size() == 2 && firstLength == secondLength ? first.in(pair) : first;
+        }
+        Newest second = pair.size() == 1 ? null : read(disk, pair.getLast(), listing);
+        return first == null || second != null && second.length > first.length ? second : first;
     }
 
     /** A sequence number that no file's name has. */
@@ -136,6 +140,11 @@ final class CheckpointFiles {
         count = found.count;
     }
 
+    /** The files that an earlier run left aren't two sound copies. */
+    void startOver() {
+        damaged = true;
+    }
+
     List<String> names() {
         return names;
     }
@@ -171,9 +180,9 @@ final class CheckpointFiles {
         return damaged;
     }
 
-    /** Whether the next checkpoint should start a new pair. */
+    /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
     boolean wantsWhole() {
-        return damaged || names.isEmpty() || count >= MAX_CHECKPOINTS || length > 4 * Math.max(wholeBytes, smallBytes);
+        return damaged || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
     }
 
     /** Returns the bytes written. The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */

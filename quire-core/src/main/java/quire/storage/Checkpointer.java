@@ -73,15 +73,19 @@ final class Checkpointer {
     /** A whole checkpoint costs as much as all partitions, so after a mere crash the old pair of files goes on. */
     void goOnFrom(DiskRecovery recovery) {
         parts.files().takeChanges();
+        doneWork = work() - recovery.replayedBytes() - recovery.replayedRecords() * RECORD_WEIGHT_BYTES;
         CheckpointFiles.Newest sound = recovery.soundCheckpoints();
         if (sound == null) {
+            files.startOver();
             nextSequence = CheckpointFiles.unusedSequence(recovery.listing());
             return;
         }
         files.goOnFrom(sound);
         nextSequence = sound.checkpoint().sequence() + 1;
         noteSegments(sound.checkpoint().files());
-        recovery.loadedStates().forEach((key, state) -> seen.put(key, new Seen(state, -1)));
+        for (Holdings replica : recovery.continuingCheckpoint()) {
+            seen.put(replica.key(), new Seen(replica.state(), -1));
+        }
     }
 
     private void noteSegments(List<Checkpoint.FileImage> named) {
@@ -90,10 +94,6 @@ final class Checkpointer {
                 growingSegmentAddress = Math.max(growingSegmentAddress, file.address());
             }
         }
-    }
-
-    List<String> fileNames() {
-        return files.names();
     }
 
     /** Does all the steps on the calling thread, for a store that is still being opened. */
@@ -127,6 +127,8 @@ final class Checkpointer {
         if (running || !changed || nowMillis < cleanAtMillis) {
             cleanAtMillis = nowMillis;
         } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
+                || files.isDamaged()
+                || replayWork() >= parts.config().checkpointBytes()
                 || parts.trash().bytes() >= (isShortOfSpace ? 1 : parts.config().segmentBytes() / 8)) {
             start();
         }

@@ -2,38 +2,40 @@ package quire.storage;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import quire.partition.JournalState;
 
 /**
  * Works out what a disk holds: the newest checkpoint, then the log after it, as far as that is whole. It only reads, so
- * inspection uses it too; {@link #secure} and {@link #tidy} make the changes that opening a store needs.
+ * inspection uses it too; {@link #secure} and {@link #setAside} make the changes that opening a store needs.
  */
 final class DiskRecovery {
     static final String SET_ASIDE = "set-aside-";
 
     private final Disk disk;
     private final SortedMap<String, Long> listing;
-    private final SortedMap<Long, DataFile> onDisk = new TreeMap<>();
+    private final TreeMap<Long, DataFile> onDisk = new TreeMap<>();
     private final DataFiles files;
     private final List<String> losses = new ArrayList<>();
     private final CheckpointFiles.@Nullable Newest newest;
     private final Checkpoint checkpoint;
     private final Replay replay;
-    private final Collection<JournalTail> tails;
+    private final List<ReplicaReplay> replicas;
+    private boolean disownedRecords;
     private long replayedTo;
     private long provenFlushedAddress;
-    private long freshAddress;
+    private long unusedAddress;
 
-    /** @param nodeId for a disk that doesn't say whose it is */
-    DiskRecovery(Disk disk, int nodeId) throws IOException {
+    /**
+     * @param nodeId for a disk that doesn't say whose it is
+     * @param helpers threads with nothing else to do yet
+     */
+    DiskRecovery(Disk disk, int nodeId, List<Executor> helpers) throws IOException {
         this.disk = disk;
         this.listing = disk.list();
         listing.forEach((name, length) -> {
@@ -46,9 +48,12 @@ final class DiskRecovery {
         checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
         files = new DataFiles(checkpoint.nextSortedAddress());
         findNamedFiles();
-        replay = new Replay(disk, checkpoint, files);
+        replay = new Replay(disk, checkpoint, files, helpers);
         replayLog();
-        tails = replay.finish(freshAddress);
+        replicas = replay.finish();
+        for (ReplicaReplay replica : replicas) {
+            disownedRecords |= replica.disownUnapplied(unusedAddress);
+        }
         if (replay.lostEntries()) {
             losses.add("uncommitted entries from before the last checkpoint are damaged");
         }
@@ -99,9 +104,9 @@ final class DiskRecovery {
     private void replayLog() throws IOException {
         replayedTo = checkpoint.logAddress();
         provenFlushedAddress = replayedTo;
-        freshAddress = replayedTo;
+        unusedAddress = replayedTo;
         for (DataFile segment : onDisk.headMap(DataFile.FIRST_SORTED_ADDRESS).values()) {
-            freshAddress = Math.max(freshAddress, segment.end() + 1);
+            unusedAddress = Math.max(unusedAddress, segment.end() + 1);
             // A segment is created only after all before it were flushed.
             provenFlushedAddress = Math.max(provenFlushedAddress, segment.address());
             boolean isBeforeCheckpoint = segment.address() < checkpoint.logAddress();
@@ -119,7 +124,10 @@ final class DiskRecovery {
     private void replaySegment(DataFile segment) throws IOException {
         long before = replayedTo;
         long from = Math.max(segment.address(), checkpoint.logAddress());
-        LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, segment.end());
+        // After an earlier crash, the next segment took over the addresses of this one's torn end.
+        Long next = onDisk.higherKey(segment.address());
+        long to = next == null ? segment.end() : Math.min(segment.end(), next);
+        LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, to);
         for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
             provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
             if (record.address() == replayedTo) {
@@ -165,13 +173,19 @@ final class DiskRecovery {
         return files;
     }
 
-    /** By replica key, the state objects that came from the checkpoint. */
-    Map<Integer, JournalState> loadedStates() {
-        return replay.loadedStates();
+    /** The replicas whose next checkpoint need say only what changed. */
+    List<Holdings> continuingCheckpoint() {
+        List<Holdings> continuing = new ArrayList<>();
+        for (ReplicaReplay replica : replicas) {
+            if (replica.continuesCheckpoint()) {
+                continuing.add(replica.tail().holdings());
+            }
+        }
+        return continuing;
     }
 
-    Collection<JournalTail> tails() {
-        return tails;
+    List<JournalTail> tails() {
+        return replicas.stream().map(ReplicaReplay::tail).toList();
     }
 
     /** Why flushed data may have been lost. Empty after any mere crash. */
@@ -183,9 +197,21 @@ final class DiskRecovery {
         return replayedTo - checkpoint.logAddress();
     }
 
-    /** Where the log goes on: beyond all that is on the disk, valid or not, so that no address is used twice. */
+    long replayedRecords() {
+        return replay.records();
+    }
+
+    /** Whether it has concluded anything that replaying the same log again, and what follows it, wouldn't. */
+    boolean needsCheckpoint() {
+        return newest == null || !losses.isEmpty() || disownedRecords;
+    }
+
+    /**
+     * Where the log goes on, in a new segment. After a mere crash that is just where it ended. Otherwise the index may
+     * mention what lies beyond, so those addresses are skipped, and a checkpoint bridges the gap.
+     */
     long freshAddress() {
-        return freshAddress;
+        return needsCheckpoint() ? unusedAddress : replayedTo;
     }
 
     /** The pair of checkpoint files, if both are sound and nothing was lost, so that the next need say only what changed. */
@@ -207,27 +233,59 @@ final class DiskRecovery {
             }
             disk.sync(last.name());
         }
+        for (String name : leftovers()) {
+            if (DataFile.named(name, 0) instanceof DataFile unbegun && unbegun.address() == freshAddress()) {
+                disk.delete(name);
+            }
+        }
     }
 
-    /**
-     * Once a new checkpoint is durable, deletes the files that it has no use for. After a loss they are only renamed,
-     * because they may hold the only copy of something.
-     */
-    void tidy(List<Run> runs, List<String> checkpoints) throws IOException {
-        Set<String> used = new HashSet<>(checkpoints);
-        files.all().forEach(file -> used.addAll(List.of(file.name(), Contents.nameFor(file))));
-        runs.forEach(run -> used.add(run.name()));
+    /** The store's files that what was recovered has no use for. */
+    private List<String> leftovers() {
+        Set<String> used = new HashSet<>();
+        if (soundCheckpoints() instanceof CheckpointFiles.Newest sound) {
+            used.addAll(sound.names());
+        }
+        for (DataFile file : files.all()) {
+            used.add(file.name());
+            used.add(Contents.nameFor(file));
+        }
+        for (Run run : runs()) {
+            used.add(run.name());
+        }
+        List<String> leftovers = new ArrayList<>();
         for (String name : listing.keySet()) {
-            if (used.contains(name)) {
-                continue;
+            if (!used.contains(name)
+                    && (DataFile.named(name, 0) != null
+                            || CheckpointFiles.isCheckpoint(name)
+                            || name.endsWith(RunIndex.SUFFIX)
+                            || name.endsWith(Contents.SUFFIX))) {
+                leftovers.add(name);
             }
-            if (DataFile.named(name, 0) != null && !losses.isEmpty()) {
+        }
+        return leftovers;
+    }
+
+    /** The checkpoint that was read may not be durable, so the files that it no longer names must await the next. */
+    Trash trash() {
+        Trash trash = new Trash();
+        for (String name : leftovers()) {
+            if (!mayBeTheOnlyCopy(name)) {
+                trash.add(name, listing.getOrDefault(name, 0L));
+            }
+        }
+        return trash;
+    }
+
+    private boolean mayBeTheOnlyCopy(String leftover) {
+        return !losses.isEmpty() && DataFile.named(leftover, 0) != null;
+    }
+
+    /** After a loss, once a new checkpoint is durable: renames the data files that couldn't be used. */
+    void setAside() throws IOException {
+        for (String name : leftovers()) {
+            if (mayBeTheOnlyCopy(name)) {
                 disk.rename(name, SET_ASIDE + name);
-            } else if (DataFile.named(name, 0) != null
-                    || CheckpointFiles.isCheckpoint(name)
-                    || name.endsWith(RunIndex.SUFFIX)
-                    || name.endsWith(Contents.SUFFIX)) {
-                disk.delete(name);
             }
         }
         disk.syncDirectory();

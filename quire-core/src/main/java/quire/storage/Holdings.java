@@ -1,6 +1,5 @@
 package quire.storage;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -38,7 +37,6 @@ final class Holdings {
     private volatile List<Truncation> truncations;
     private volatile EarlyTrims earlyTrims = EarlyTrims.NONE;
     private volatile boolean dropped;
-    private long retainedBytes;
     private long transferBytes;
     private long deaths;
 
@@ -48,7 +46,6 @@ final class Holdings {
         this.memtable = new Memtable(key);
         this.standing = new Standing(state, NO_TRANSFER, new TreeSet<>(installedTransfers));
         this.truncations = truncations;
-        this.retainedBytes = retainedBytes(state);
     }
 
     static Holdings empty(int key, int journal) {
@@ -115,7 +112,7 @@ final class Holdings {
 
     /** The size of all the batches that it retains, for the engine thread. */
     long retainedBytes() {
-        return retainedBytes - earlyTrims.bytes() + transferBytes;
+        return state().retainedBytes() - earlyTrims.bytes() + transferBytes;
     }
 
     /** Rises whenever some stop being retained. */
@@ -123,39 +120,17 @@ final class Holdings {
         return deaths;
     }
 
-    void apply(Entry entry) {
-        switch (entry.payload()) {
-            case Payload.Batch batch -> {
-                retainedBytes += batch.bytes().length;
-                state().apply(entry);
-            }
-            case Payload.Trims(var trims) ->
-                applyFreeing(
-                        entry, trims.stream().map(Payload.Trim::partitionId).toList());
-            case Payload.DeletePartitions(var ids) -> applyFreeing(entry, ids);
-            case Payload.EpochStart _, Payload.ExpireProducers _ -> state().apply(entry);
-        }
+    /** @param located where the batch lies. It is indexed first, since readers may ask for it at once. */
+    void append(Entry entry, Payload.Batch batch, IndexEntry located) {
+        memtable.addCommitted(located);
+        state().append(entry, batch, located.sizeBytes());
     }
 
-    private void applyFreeing(Entry entry, List<Long> partitionIds) {
-        Set<Long> distinct = new HashSet<>(partitionIds);
-        retainedBytes -= retainedBytes(distinct);
+    void applyControl(Entry entry) {
         state().apply(entry);
-        retainedBytes += retainedBytes(distinct);
-        trimEarly(List.of());
-    }
-
-    private long retainedBytes(Set<Long> partitionIds) {
-        long bytes = 0;
-        for (long id : partitionIds) {
-            Partition partition = state().partition(id);
-            bytes += partition == null ? 0 : partition.retainedBytes();
+        if (entry.payload() instanceof Payload.Trims || entry.payload() instanceof Payload.DeletePartitions) {
+            trimEarly(List.of());
         }
-        return bytes;
-    }
-
-    private static long retainedBytes(JournalState state) {
-        return state.partitions().stream().mapToLong(Partition::retainedBytes).sum();
     }
 
     void addCopy(IndexEntry copy) {
@@ -197,7 +172,6 @@ final class Holdings {
             installed.add(transfer);
         }
         standing = new Standing(state, NO_TRANSFER, installed);
-        retainedBytes = retainedBytes(state);
         transferBytes = 0;
         trimEarly(List.of());
     }

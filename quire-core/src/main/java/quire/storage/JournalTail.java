@@ -3,6 +3,7 @@ package quire.storage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quire.model.Entry;
 import quire.model.Payload;
@@ -115,13 +116,20 @@ final class JournalTail {
         }
     }
 
-    /** Applies the oldest uncommitted entry. Its batch is indexed first, since readers may ask for it at once. */
+    /** Puts the same entry in its own place, for a replay that had only its batch's header. */
+    void replaceUncommitted(Entry whole) {
+        int slot = checkedSlot(whole.position());
+        uncommitted[slot] = new Uncommitted(whole, Objects.requireNonNull(uncommitted[slot]).batch);
+    }
+
+    /** Applies the oldest uncommitted entry. */
     Entry commitNext() {
         Uncommitted next = remove(committedEnd());
-        if (next.batch != null) {
-            holdings.memtable().addCommitted(next.batch);
+        if (next.batch != null && next.entry.payload() instanceof Payload.Batch batch) {
+            holdings.append(next.entry, batch, next.batch);
+        } else {
+            holdings.applyControl(next.entry);
         }
-        holdings.apply(next.entry);
         return next.entry;
     }
 

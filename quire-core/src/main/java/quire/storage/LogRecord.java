@@ -30,7 +30,7 @@ import quire.model.Payload;
  *   57      the client's batch
  * </pre>
  *
- * @param bytes exactly the record, from index 0
+ * @param bytes exactly the record, from index 0, unless it was made by {@link #withoutMessages}
  */
 record LogRecord(long address, ByteBuffer bytes) {
     static final int HEADER_BYTES = 17;
@@ -108,12 +108,15 @@ record LogRecord(long address, ByteBuffer bytes) {
         header.putInt(0, (int) crc.getValue() ^ seal);
     }
 
-    LogRecord copy() {
-        return new LogRecord(address, ByteBuffer.allocate(length()).put(0, bytes, 0, length()));
+    /** A copy that outlasts the buffer. If it holds a batch, that ends after its header. */
+    LogRecord withoutMessages() {
+        byte[] kept = new byte[holdsBatch() ? BATCH_HEADER_BYTES + Batches.HEADER_BYTES : length()];
+        bytes.get(0, kept);
+        return new LogRecord(address, ByteBuffer.wrap(kept));
     }
 
     int length() {
-        return bytes.limit();
+        return bytes.getInt(4);
     }
 
     long end() {
@@ -157,7 +160,7 @@ record LogRecord(long address, ByteBuffer bytes) {
     /** For BATCH and CONTROL. */
     Entry entry() {
         if (kind() == Kind.BATCH) {
-            var batch = new Payload.Batch(bytes.getLong(17), batchBytes(length() - BATCH_HEADER_BYTES));
+            var batch = new Payload.Batch(bytes.getLong(17), batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
             return new Entry(bytes.getLong(41), bytes.getInt(49), bytes.getLong(25), batch);
         }
         return Entry.read(afterCommittedEnd());
@@ -166,7 +169,10 @@ record LogRecord(long address, ByteBuffer bytes) {
     /** For BATCH and COPY. */
     CommittedBatch batch() {
         return new CommittedBatch(
-                bytes.getLong(17), bytes.getLong(25), bytes.getLong(33), batchBytes(length() - BATCH_HEADER_BYTES));
+                bytes.getLong(17),
+                bytes.getLong(25),
+                bytes.getLong(33),
+                batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
     }
 
     /** For BATCH and COPY. */

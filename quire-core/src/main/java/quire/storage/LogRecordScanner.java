@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads a data file's valid records in order, stepping over whatever lies between them. */
 final class LogRecordScanner {
     private static final int WINDOW_BYTES = 1 << 20;
+    private static final ByteBuffer ZEROS = ByteBuffer.allocate(16 << 10);
 
     private final Disk disk;
     private final DataFile file;
@@ -26,7 +27,7 @@ final class LogRecordScanner {
     /** The next valid record, whose bytes last until the next call. Bytes were skipped if it isn't adjacent. */
     @Nullable
     LogRecord next() throws IOException {
-        for (; load(LogRecord.HEADER_BYTES); address++) {
+        for (; load(LogRecord.HEADER_BYTES); address += bytesToSkip()) {
             int length = LogRecord.claimedLength(window, index());
             if (length > 0 && isPlausible(length) && load(length)) {
                 LogRecord record = LogRecord.verified(file, address, window.slice(index(), length));
@@ -37,6 +38,13 @@ final class LogRecordScanner {
             }
         }
         return null;
+    }
+
+    /** One, but for the zeros that pad a segment: no record's first eight bytes are all zero. */
+    private int bytesToSkip() {
+        int compared = Math.max(0, Math.min(ZEROS.limit(), window.limit() - index()));
+        int zeros = window.slice(index(), compared).mismatch(ZEROS);
+        return Math.max(1, (zeros < 0 ? compared : zeros) - 7);
     }
 
     /** Spares the checksumming of megabytes at every byte of a damaged stretch: only a state can be huge. */

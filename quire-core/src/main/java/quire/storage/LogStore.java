@@ -39,7 +39,8 @@ public final class LogStore implements Store {
             throws IOException {
         long startNanos = System.nanoTime();
         try {
-            DiskRecovery recovery = new DiskRecovery(disk, config.nodeId());
+            DiskRecovery recovery =
+                    new DiskRecovery(disk, config.nodeId(), List.of(threads.flusher(), threads.background()));
             recovery.identity().requireNode(config.nodeId(), disk);
             for (String loss : recovery.losses()) {
                 LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
@@ -47,8 +48,10 @@ public final class LogStore implements Store {
             recovery.secure();
             LogStore store =
                     new LogStore(new Reserve(disk, config, recovery.listing()), config, threads, random, recovery);
-            store.checkpointer.checkpointNow();
-            recovery.tidy(store.parts.index().runs(), store.checkpointer.fileNames());
+            if (recovery.needsCheckpoint()) {
+                store.checkpointer.checkpointNow();
+                recovery.setAside();
+            }
             store.housekeeper.gauge().measure(recovery.freshAddress());
             store.recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
             LOG.info(
@@ -68,7 +71,7 @@ public final class LogStore implements Store {
         this.random = random;
         Health health = new Health(threads.engine());
         Liveness liveness = new Liveness(recovery.files());
-        Trash trash = new Trash();
+        Trash trash = recovery.trash();
         Doubts doubts = recovery.doubts();
         Checkpoint last = recovery.checkpoint();
         parts = new StoreParts(
@@ -78,12 +81,25 @@ public final class LogStore implements Store {
                 health,
                 recovery.files(),
                 new LogCache(config.cacheBytes(), recovery.freshAddress()),
-                new RunIndex(config, disk, health, liveness, trash, doubts, recovery.runs()),
+                new RunIndex(
+                        config,
+                        disk,
+                        health,
+                        liveness,
+                        trash,
+                        doubts,
+                        recovery.runs(),
+                        recovery.listing().keySet()),
                 liveness,
                 trash,
                 doubts);
         diskId = last.diskId() != 0 && recovery.losses().isEmpty() ? last.diskId() : random.nextLong(1, Long.MAX_VALUE);
-        log = new LogWriter(parts, recovery.identity(), random, this::noteFlush);
+        log = new LogWriter(
+                parts,
+                recovery.identity(),
+                recovery.needsCheckpoint() ? recovery.freshAddress() : last.logAddress(),
+                random,
+                this::noteFlush);
         checkpointer = new Checkpointer(parts, log, replicas.values(), diskId);
         // The background thread has a generator of its own, since they need not be safe to share.
         housekeeper = new Housekeeper(parts, log, disk, recovery.listing(), new SplittableRandom(random.nextLong()));

@@ -32,14 +32,17 @@ final class LogWriter {
     private long endAtLastTick;
     private long markedAddress;
 
-    /** @param onFlushed runs whenever {@link #flushedAddress} has risen */
-    LogWriter(StoreParts parts, Identity identity, RandomGenerator random, Runnable onFlushed) {
+    /**
+     * @param markedAddress the disk itself shows that the log was flushed up to here
+     * @param onFlushed runs whenever {@link #flushedAddress} has risen
+     */
+    LogWriter(StoreParts parts, Identity identity, long markedAddress, RandomGenerator random, Runnable onFlushed) {
         this.parts = parts;
         this.cache = parts.cache();
         this.identity = identity;
         this.random = random;
         this.flushedAddress = cache.endAddress();
-        this.markedAddress = flushedAddress;
+        this.markedAddress = markedAddress;
         this.flusher = new LogFlusher(parts, address -> {
             flushedAddress = address;
             onFlushed.run();

@@ -2,53 +2,69 @@ package quire.storage;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quire.model.ByteReader;
-import quire.model.Entry;
-import quire.partition.JournalState;
 
-/** Brings a checkpoint's replicas up to date by applying the records that follow it. Changes nothing on disk. */
+/**
+ * Brings a checkpoint's replicas up to date by applying the records that follow it. Changes nothing on disk.
+ *
+ * <p>Helpers load the replicas' states while the caller reads the log and deals out its records. Then all apply them.
+ */
 final class Replay {
-    private final Map<Integer, JournalTail> byKey = new TreeMap<>();
-    /** Replicas that lost an entry, and its address. Nothing after that can be applied to them. */
-    private final Map<Integer, Long> lostFrom = new TreeMap<>();
+    /** Bounds the memory that an unusually long log takes. */
+    private static final int MAX_WAITING_RECORDS = 1 << 16;
 
-    /** A REWRITE, and those of its entries that have followed so far. */
-    private record Rewrite(int key, long address, long count, List<LogRecord> entries) {}
-
-    private final Map<Integer, JournalState> loadedStates = new TreeMap<>();
+    private final Disk disk;
+    private final DataFiles files;
+    private final List<Executor> helpers;
+    private final Map<Integer, ReplicaReplay> byKey = new TreeMap<>();
+    private final SharedWork loading;
     private Identity identity;
-    private @Nullable Rewrite rewrite;
+    private long records;
+    private boolean lostEntries;
 
-    Replay(Disk disk, Checkpoint checkpoint, DataFiles files) throws IOException {
+    Replay(Disk disk, Checkpoint checkpoint, DataFiles files, List<Executor> helpers) throws IOException {
+        this.disk = disk;
+        this.files = files;
+        this.helpers = helpers;
         identity = checkpoint.identity();
-
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
-            JournalTail tail = new JournalTail(image.toHoldings());
-            byKey.put(image.key(), tail);
-            loadedStates.put(image.key(), tail.holdings().state());
-            restoreUncommitted(disk, files, tail, image.uncommitted());
+            byKey.put(image.key(), new ReplicaReplay(image));
+        }
+        loading = forEachReplica(ReplicaReplay::tail);
+        for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
+            if (byKey.get(image.key()) instanceof ReplicaReplay replica) {
+                enqueueUncommitted(replica, image.uncommitted());
+            }
         }
     }
 
-    private void restoreUncommitted(Disk disk, DataFiles files, JournalTail tail, List<JournalTail.Extent> extents)
-            throws IOException {
+    private SharedWork forEachReplica(Consumer<ReplicaReplay> step) {
+        List<Runnable> tasks = new ArrayList<>();
+        for (ReplicaReplay replica : byKey.values()) {
+            tasks.add(() -> step.accept(replica));
+        }
+        return SharedWork.offer(tasks, helpers);
+    }
+
+    private void enqueueUncommitted(ReplicaReplay replica, List<JournalTail.Extent> extents) throws IOException {
         for (JournalTail.Extent extent : extents) {
-            LogRecord record = read(disk, files.holding(extent.address()), extent);
+            LogRecord record = read(extent);
             if (record == null) {
-                lostFrom.put(tail.holdings().key(), extent.address());
+                replica.loseFrom(extent.address());
+                lostEntries = true;
                 return;
             }
-            add(tail, record);
+            replica.enqueue(record);
         }
     }
 
-    private static @Nullable LogRecord read(Disk disk, @Nullable DataFile file, JournalTail.Extent extent)
-            throws IOException {
+    private @Nullable LogRecord read(JournalTail.Extent extent) throws IOException {
+        DataFile file = files.holding(extent.address());
         return file == null
                 ? null
                 : LogRecord.verified(
@@ -57,30 +73,16 @@ final class Replay {
                         disk.read(file.name(), extent.address() - file.address(), extent.length()));
     }
 
-    Map<Integer, JournalState> loadedStates() {
-        return loadedStates;
-    }
-
     Identity identity() {
         return identity;
     }
 
-    boolean lostEntries() {
-        return !lostFrom.isEmpty();
+    long records() {
+        return records;
     }
 
-    /** @param endAddress beyond every record on the disk */
-    Collection<JournalTail> finish(long endAddress) {
-        if (rewrite != null && byKey.get(rewrite.key) instanceof JournalTail unfinished) {
-            unfinished.holdings().addTruncation(new Holdings.Truncation(rewrite.address, endAddress));
-        }
-        lostFrom.forEach((key, address) -> {
-            JournalTail tail = byKey.get(key);
-            if (tail != null) {
-                tail.holdings().addTruncation(new Holdings.Truncation(address, endAddress));
-            }
-        });
-        return byKey.values();
+    boolean lostEntries() {
+        return lostEntries;
     }
 
     void apply(LogRecord record) throws IOException {
@@ -88,60 +90,45 @@ final class Replay {
         switch (record.kind()) {
             case IDENTITY -> identity = Identity.read(record.body());
             case CREATE ->
-                byKey.put(key, new JournalTail(Holdings.empty(key, record.body().int32())));
+                byKey.put(
+                        key,
+                        new ReplicaReplay(
+                                Checkpoint.ReplicaImage.empty(key, record.body().int32())));
             case DROP -> byKey.remove(key);
             case MARK -> {}
             case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE -> {
-                JournalTail tail = byKey.get(key);
-                if (tail != null && !lostFrom.containsKey(key)) {
-                    applyTo(tail, record);
+                if (byKey.get(key) instanceof ReplicaReplay replica) {
+                    replica.enqueue(record);
                 }
             }
         }
+        if (++records % MAX_WAITING_RECORDS == 0) {
+            applyWaiting();
+        }
     }
 
-    private void applyTo(JournalTail tail, LogRecord record) {
-        if (record.kind() == LogRecord.Kind.COPY) {
-            tail.holdings().addCopy(record.indexEntry());
-            return;
+    private void applyWaiting() {
+        loading.finish();
+        forEachReplica(ReplicaReplay::applyWaiting).finish();
+    }
+
+    /** The replicas, complete. */
+    List<ReplicaReplay> finish() throws IOException {
+        applyWaiting();
+        for (ReplicaReplay replica : byKey.values()) {
+            restoreMessages(replica.tail());
         }
-        while (tail.committedEnd() < record.committedEnd()) {
-            tail.commitNext();
-        }
-        switch (record.kind()) {
-            case TRUNCATE -> tail.truncate(record.afterCommittedEnd().int64(), record.address());
-            case INSTALL -> {
-                ByteReader body = record.afterCommittedEnd();
-                int transfer = body.int32();
-                tail.install(JournalState.decode(body.bytes()), transfer, record.address());
+        return List.copyOf(byKey.values());
+    }
+
+    /** Batches were replayed by their headers alone, but those still uncommitted are kept in memory whole. */
+    private void restoreMessages(JournalTail tail) throws IOException {
+        for (long position = tail.committedEnd(); position < tail.end(); position++) {
+            LogRecord record = read(tail.extent(position));
+            if (record == null) {
+                throw new IOException(disk + " gave different bytes for the same part of the log. Check the disk.");
             }
-            case REWRITE -> {
-                long count = record.afterCommittedEnd().int64() - record.committedEnd();
-                rewrite = new Rewrite(record.replica(), record.address(), count, new ArrayList<>());
-            }
-            default -> addOrRewrite(tail, record);
+            tail.replaceUncommitted(record.entry());
         }
-    }
-
-    private void addOrRewrite(JournalTail tail, LogRecord record) {
-        if (rewrite == null) {
-            add(tail, record);
-            return;
-        }
-        rewrite.entries.add(record.copy());
-        if (rewrite.entries.size() == rewrite.count) {
-            tail.truncate(tail.committedEnd(), rewrite.address);
-            rewrite.entries.forEach(entry -> add(tail, entry));
-            rewrite = null;
-        }
-    }
-
-    private static void add(JournalTail tail, LogRecord record) {
-        Entry entry = record.entry();
-        if (entry.position() != tail.end()) {
-            throw new IllegalStateException("the log has entry %d of journal %d where entry %d belongs"
-                    .formatted(entry.position(), tail.holdings().journal(), tail.end()));
-        }
-        tail.add(entry, record.holdsBatch() ? record.indexEntry() : null, record.address(), record.length());
     }
 }

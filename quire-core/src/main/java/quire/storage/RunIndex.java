@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunIndex implements BatchIndex {
     static final String SUFFIX = ".index";
+    private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.index");
 
     private final Disk disk;
     private final Health health;
@@ -42,7 +44,8 @@ final class RunIndex implements BatchIndex {
             Liveness liveness,
             Trash trash,
             Doubts doubts,
-            List<Run> runs) {
+            List<Run> runs,
+            Set<String> namesOnDisk) {
         this.doubts = doubts;
         this.disk = disk;
         this.health = health;
@@ -52,8 +55,10 @@ final class RunIndex implements BatchIndex {
         this.entriesPerStep = config.entriesPerStep();
         this.smallRunBytes = config.checkpointBytes() / 512;
         this.runs = runs;
-        for (Run run : runs) {
-            nextNumber = Math.max(nextNumber, HexFormat.fromHexDigitsToLong(run.name(), 0, 16) + 1);
+        for (String name : namesOnDisk) {
+            if (name.endsWith(SUFFIX) && NAME.matcher(name).matches()) {
+                nextNumber = Math.max(nextNumber, HexFormat.fromHexDigitsToLong(name, 0, 16) + 1);
+            }
         }
     }
 

@@ -58,7 +58,9 @@ final class SpaceGauge {
         // Writes resume only with some room, or they would stop again at once.
         boolean wasFull = reading.at(logAddress) == Space.FULL;
         long fullBelow = wasFull ? margin + margin / 4 : margin;
-        long lowBelow = Math.max(2 * margin, capacity / 8);
+        // Nor should the warning come and go with each checkpoint.
+        boolean wasLow = reading.at(logAddress) != Space.ENOUGH;
+        long lowBelow = Math.max(2 * margin, capacity / 8) + (wasLow ? margin / 4 : 0);
         boolean isFull = reserve.takeDrawnOn() || wasFull && free >= fullBelow && reserve.pieces() < Reserve.MIN_PIECES;
         hasRoomToSpare = free >= fullBelow;
         reading = new Reading(used, free, logAddress + free - lowBelow, isFull ? 0 : logAddress + free - fullBelow);

@@ -39,7 +39,7 @@ public final class StoreInspector {
 
     public StoreInspector(Disk disk) throws IOException {
         this.disk = disk;
-        this.recovery = new DiskRecovery(disk, -1);
+        this.recovery = new DiskRecovery(disk, -1, List.of());
         recovery.tails().forEach(tail -> replicas.put(tail.holdings().key(), tail.holdings()));
     }
 
@@ -163,7 +163,7 @@ public final class StoreInspector {
                 tail.epochBefore(tail.end()),
                 tail.committedEnd(),
                 tail.end(),
-                state.partitions().size(),
+                state.partitionCount(),
                 tail.holdings().retainedBytes());
     }
 }

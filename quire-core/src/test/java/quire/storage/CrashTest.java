@@ -3,6 +3,7 @@ package quire.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -55,7 +56,8 @@ class CrashTest {
     @Test
     void aCheckpointMayBeCutShortAnywhere() throws IOException {
         Workload finished = crashAtEveryStep(workload -> workload.run(150), Workload::settle);
-        assertThat(new DiskRecovery(finished.disk(), 1).replayedBytes()).isZero();
+        assertThat(new DiskRecovery(finished.disk(), 1, List.of()).replayedBytes())
+                .isZero();
     }
 
     @Test
