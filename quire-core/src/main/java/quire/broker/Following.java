@@ -10,14 +10,13 @@ import quire.replication.ReplicationMessage;
 /** This node's time as a follower of one leader: streaming its tail, or copying partitions when too far behind for that. */
 final class Following {
     private static final int ROUND_GAP_TICKS = 2 * Ticks.PER_SECOND;
-    private static final int FULL_ASKING_TICKS = 2 * Ticks.PER_SECOND;
 
     private final HostedJournal journal;
     private final NodeContext node;
     private final JournalFollower follower;
+    private final RoomSearch roomSearch = new RoomSearch();
     private @Nullable CatchUp catchUp;
     private int ticksSinceRound = ROUND_GAP_TICKS;
-    private int ticksLeftOutFull;
 
     Following(HostedJournal journal, JournalClock clock, NodeContext node) {
         this.journal = journal;
@@ -54,6 +53,7 @@ final class Following {
     void receive(CopyMessage message) {
         if (message instanceof CopyMessage.State later && isLeftOutFull()) {
             journal.replica().trimEarly(JournalState.decode(later.encoded()));
+            roomSearch.answered(later.encoded().length);
             return;
         }
         if (catchUp == null) {
@@ -80,20 +80,18 @@ final class Following {
         follower.onFlushed();
     }
 
-    /** Such a replica is sent no entries, and so none of the trims that would make room for them. */
     private boolean isLeftOutFull() {
         return node.isDiskFull() && !journal.row().inSync().contains(node.self());
     }
 
     private void lookForRoom() {
-        ticksLeftOutFull = isLeftOutFull() ? ticksLeftOutFull + 1 : 0;
-        if (ticksLeftOutFull % FULL_ASKING_TICKS == FULL_ASKING_TICKS / 2) {
+        if (roomSearch.tick(isLeftOutFull())) {
             node.send(
                     journal.row().leader(),
                     new CopyMessage.WantState(journal.id(), journal.row().lossEpoch()));
         }
         // Copies that await an install never expire, and may be what fills the disk.
-        if (ticksLeftOutFull > 5 * FULL_ASKING_TICKS) {
+        if (roomSearch.hasLasted()) {
             end();
         }
     }
