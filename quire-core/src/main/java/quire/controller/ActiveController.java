@@ -142,12 +142,8 @@ final class ActiveController {
         }
         tick++;
         balanceDue |= tick % BALANCE_TICKS == 0;
-        if (balanceDue
-                || decisionDue
-                || !detector.verdicts(state.topology().nodes().values()).isEmpty()) {
-            decisionDue = true;
-            decide();
-        }
+        decisionDue = true;
+        decide();
     }
 
     void committed(byte[] changeSet, List<Change> changes) {
