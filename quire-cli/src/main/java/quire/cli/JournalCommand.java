@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.http.ClusterReport;
 import quire.http.ClusterReport.Journal;
+import quire.model.JournalRow;
 
 @Command(
         name = "journal",
@@ -75,7 +76,7 @@ final class JournalCommand {
 
     @Command(
             name = "accept-loss",
-            description = "Let journals that wait for lost nodes go on with the longest log within reach.",
+            description = "Let journals that wait for lost data go on with the longest log within reach.",
             footer = "%nExample:%n  quire journal accept-loss 12 31 --yes")
     static final class AcceptLoss implements Runnable {
         @Parameters(paramLabel = "JOURNAL", arity = "0..*")
@@ -121,11 +122,15 @@ final class JournalCommand {
                     : named.stream()
                             .map(id -> Details.of(id, cluster).journal())
                             .toList();
-            if (journals.isEmpty() || journals.stream().anyMatch(journal -> journal.leader() != null)) {
+            if (journals.isEmpty() || !journals.stream().allMatch(AcceptLoss::lacksCopies)) {
                 throw new CommandFailure(
-                        "only a journal without a leader has a loss to accept; see `quire journal list`");
+                        "only a journal with fewer than two copies in sync has a loss to accept; see `quire journal list`");
             }
             return journals;
+        }
+
+        private static boolean lacksCopies(Journal journal) {
+            return journal.leader() == null || journal.inSync().size() < JournalRow.MIN_COPIES;
         }
     }
 

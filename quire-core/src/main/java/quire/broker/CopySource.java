@@ -52,7 +52,7 @@ final class CopySource {
      * <p>A restart can undo a trim's commit, and so expose a hole in what it had trimmed. A leader that needs a second
      * copy before it can commit again must be able to pass over that.
      */
-    private static Map<Long, Long> comingStarts(Replica replica) {
+    static Map<Long, Long> comingStarts(Replica replica) {
         Map<Long, Long> starts = new HashMap<>();
         for (long position = replica.committedEnd(); position < replica.end(); position++) {
             switch (replica.entry(position).payload()) {

@@ -206,6 +206,7 @@ final class HostedJournal {
         }
         repairs.want(List.of(range), replica.committedEnd());
         repairs.pull(1);
+        new WriteOff(this, node).onDamaged(range);
     }
 
     void install(JournalState state) {
@@ -233,8 +234,8 @@ final class HostedJournal {
 
     private void reportLog() {
         if (!row.hasLeader()) {
-            node.ask(
-                    new JournalRequest.ReportLog(id(), row.epoch(), replica.epochBefore(replica.end()), replica.end()));
+            node.ask(new JournalRequest.ReportLog(
+                    id(), row.epoch(), replica.epochBefore(replica.end()), replica.end(), replica.committedEnd()));
         }
     }
 
@@ -289,9 +290,6 @@ final class HostedJournal {
                     ? Role.FOLLOWER
                     : following.isCopying() ? Role.COPYING : Role.CATCHING_UP;
         }
-        String waitingFor = leadership != null && leadership.isStuck() && !isShortOfCopies()
-                ? "nodes " + leadership.leader().awaitedNodes() + " to flush or answer"
-                : node.cluster().topology().waitingFor(row);
         return new ReplicaStatus(
                 id(),
                 role,
@@ -301,6 +299,17 @@ final class HostedJournal {
                 leadership == null ? 0 : leadership.leader().lagEntries(),
                 replica.state().partitionCount(),
                 replica.state().producers().size(),
-                waitingFor);
+                waitingFor());
+    }
+
+    private String waitingFor() {
+        if (leadership != null && leadership.isStuck() && !isShortOfCopies()) {
+            return "nodes " + leadership.leader().awaitedNodes() + " to flush or answer";
+        }
+        if (leadership != null && isShortOfCopies() && !repairs.isDone()) {
+            return "an intact copy of what is damaged on node " + row.leader()
+                    + "; if no other replica has one, see `quire journal accept-loss`";
+        }
+        return node.cluster().topology().waitingFor(row);
     }
 }

@@ -22,10 +22,11 @@ import quire.model.Topology;
  */
 final class Elections {
     private final FailureDetector detector;
-    private final Recovery recovery = new Recovery();
+    private final Recovery recovery;
 
     Elections(FailureDetector detector) {
         this.detector = detector;
+        this.recovery = new Recovery(detector);
     }
 
     void handle(Member from, JournalRequest request, Draft draft) {
@@ -101,9 +102,14 @@ final class Elections {
             return AdminResult.refused(AdminResult.Code.NOT_FOUND, "there is no journal " + journal);
         }
         JournalRow row = draft.topology().journal(journal);
-        if (row.hasLeader()) {
+        if (draft.topology().inSyncNodes(row).size() >= JournalRow.MIN_COPIES) {
             return AdminResult.refused(
-                    AdminResult.Code.INVALID, "journal " + journal + " has a leader, so nothing need be lost");
+                    AdminResult.Code.INVALID, "journal " + journal + " has two copies, so nothing need be lost");
+        }
+        if (row.hasLeader()) {
+            // Its log is the only one, and it may now give up what is damaged in it.
+            draft.put(row.withLeader(row.leader()).withLossAccepted());
+            return AdminResult.OK;
         }
         Optional<JournalRow> elected = recovery.electAcceptingLoss(row, draft.topology());
         elected.ifPresent(draft::put);

@@ -14,6 +14,7 @@ import quire.model.Ticks;
 final class FailureDetector {
     private static final int LAST_CHANCE_TICKS = Ticks.ofMillis(600);
     private static final int WARM_UP_TICKS = 6 * Ticks.PER_SECOND;
+    private static final int STRAGGLER_TICKS = 5 * Ticks.PER_SECOND;
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
 
@@ -97,6 +98,11 @@ final class FailureDetector {
 
     boolean isGoneForGood(NodeInfo node) {
         return !node.isRunning() && silentTicks(node) > graceTicks;
+    }
+
+    /** After an outage, nodes don't all come back at the same moment. */
+    boolean mayBeStarting(NodeInfo node) {
+        return silentTicks(node) <= STRAGGLER_TICKS;
     }
 
     void started(Member member) {

@@ -8,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.JournalRequest.ReportLog;
 import quire.model.JournalRow;
 import quire.model.Member;
+import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
@@ -18,15 +21,25 @@ import quire.model.Topology;
  *
  * <p>Each member's disk had all that was committed, but any one disk may have been swapped for an older copy, and its
  * node can't tell. So one log proves nothing, while the longer of two does.
+ *
+ * <p>Two bad disks can defeat that. A replica outside the set can't make up for them, but it may expose them, by having
+ * committed more than any member holds. The journal then waits for an operator.
  */
 final class Recovery {
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
     private record Answer(Member from, ReportLog log) {}
 
     private static final Comparator<Answer> BY_LENGTH = Comparator.comparingInt(
                     (Answer answer) -> answer.log().lastEpoch())
             .thenComparingLong(answer -> answer.log().end());
 
+    private final FailureDetector detector;
     private final Map<Integer, Map<Integer, Answer>> answersByJournal = new HashMap<>();
+
+    Recovery(FailureDetector detector) {
+        this.detector = detector;
+    }
 
     void record(Member from, ReportLog report) {
         answersByJournal
@@ -34,8 +47,10 @@ final class Recovery {
                 .put(from.node(), new Answer(from, report));
     }
 
+    /** The row's next state, or nothing while it must wait. */
     Optional<JournalRow> elect(JournalRow row, Topology topology) {
-        List<Answer> fromMembers = answers(row, topology).stream()
+        List<Answer> answers = answers(row, topology);
+        List<Answer> fromMembers = answers.stream()
                 .filter(answer -> row.memberOn(answer.from().node()) != null)
                 .toList();
         long intact = fromMembers.stream()
@@ -43,9 +58,9 @@ final class Recovery {
                 .count();
         // A disk known to have lost something is the one bad disk, so it is no witness. But once nobody is left to
         // hear from, waiting gains nothing, and what it does hold is still a true prefix of some leader's log.
-        boolean enough = intact >= JournalRow.MIN_COPIES
-                || (intact > 0 && fromMembers.size() == row.inSync().size());
-        if (!enough) {
+        boolean allMembers = fromMembers.size() == row.inSync().size();
+        boolean vouchedFor = intact >= JournalRow.MIN_COPIES;
+        if (!vouchedFor && !(intact > 0 && allMembers && !mayYetHearMore(row, answers, topology))) {
             return Optional.empty();
         }
         Answer longest = Collections.max(
@@ -54,18 +69,45 @@ final class Recovery {
                         .thenComparing(answer -> row.hasDiskOf(answer.from()))
                         .thenComparing(
                                 answer -> answer.from().node() == row.replicas().getFirst()));
+        for (Answer witness : answers) {
+            if (witness.log().committedEnd() > longest.log().end()) {
+                return allMembers ? Optional.of(discredit(row, witness, longest)) : Optional.empty();
+            }
+        }
+        if (!vouchedFor) {
+            LOG.warn(
+                    "Journal {} goes on from node {}'s log, and no second disk can vouch for it. Nothing is lost unless"
+                            + " that node's disk is an old copy.",
+                    row.id(),
+                    longest.from().node());
+        }
         return Optional.of(crown(longest, row));
     }
 
+    private boolean mayYetHearMore(JournalRow row, List<Answer> answers, Topology topology) {
+        return row.replicas().stream()
+                .filter(id -> answers.stream().noneMatch(answer -> answer.from().node() == id))
+                .anyMatch(id -> topology.node(id) instanceof NodeInfo node && detector.mayBeStarting(node));
+    }
+
+    /** It goes into the row, so that the journal says why it waits, and still waits when the witness has gone. */
+    private static JournalRow discredit(JournalRow row, Answer witness, Answer longest) {
+        LOG.error(
+                "Journal {} has lost acknowledged messages: node {} has committed {} entries, but the in-sync replicas"
+                        + " hold only {}. It takes no writes until you run `quire journal accept-loss {}`. If a node was"
+                        + " started with the wrong disk, give it the right one first.",
+                row.id(),
+                witness.from().node(),
+                witness.log().committedEnd(),
+                longest.log().end(),
+                row.id());
+        return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());
+    }
+
     Optional<JournalRow> electAcceptingLoss(JournalRow row, Topology topology) {
-        return answers(row, topology).stream().max(BY_LENGTH).map(longest -> {
-            JournalRow elected = crown(longest, row);
-            // The other logs may disagree with the winner's, so neither their incarnations nor their disks count now.
-            return elected.withInSync(elected.inSync().stream()
-                            .map(member -> member.equals(longest.from()) ? member : Member.placeholder(member.node()))
-                            .toList())
-                    .withLossAccepted();
-        });
+        return answers(row, topology).stream()
+                .max(BY_LENGTH)
+                .map(longest -> crown(longest, row).withLossAccepted());
     }
 
     private List<Answer> answers(JournalRow row, Topology topology) {

@@ -17,8 +17,12 @@ public sealed interface JournalRequest {
      */
     record Resign(int journal, int epoch, int successor, boolean unfit) implements JournalRequest {}
 
-    /** How long a restarted replica's log is, while the journal has no leader in this epoch. */
-    record ReportLog(int journal, int epoch, int lastEpoch, long end) implements JournalRequest {}
+    /**
+     * How long a restarted replica's log is, while the journal has no leader in this epoch.
+     *
+     * @param committedEnd how much of it the replica knows to be committed
+     */
+    record ReportLog(int journal, int epoch, int lastEpoch, long end, long committedEnd) implements JournalRequest {}
 
     static void write(JournalRequest request, ByteWriter out) {
         out.int32(request.journal());
@@ -26,7 +30,7 @@ public sealed interface JournalRequest {
             case ProposeInSync r -> out.int8(0).int32(r.version()).list(r.members(), Member::write);
             case Resign r -> out.int8(1).int32(r.epoch()).int32(r.successor()).bool(r.unfit());
             case ReportLog r ->
-                out.int8(2).int32(r.epoch()).int32(r.lastEpoch()).int64(r.end());
+                out.int8(2).int32(r.epoch()).int32(r.lastEpoch()).int64(r.end()).int64(r.committedEnd());
         }
     }
 
@@ -36,7 +40,7 @@ public sealed interface JournalRequest {
         return switch (tag) {
             case 0 -> new ProposeInSync(journal, in.int32(), in.list(Member::read));
             case 1 -> new Resign(journal, in.int32(), in.int32(), in.bool());
-            case 2 -> new ReportLog(journal, in.int32(), in.int32(), in.int64());
+            case 2 -> new ReportLog(journal, in.int32(), in.int32(), in.int64(), in.int64());
             default -> throw new MalformedException("unknown kind of journal request " + tag);
         };
     }

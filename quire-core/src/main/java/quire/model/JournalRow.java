@@ -83,8 +83,12 @@ public record JournalRow(
                 leaving);
     }
 
+    /** The other logs may disagree with the leader's, so neither their incarnations nor their disks count any more. */
     public JournalRow withLossAccepted() {
-        return new JournalRow(id, version + 1, epoch, leader, replicas, inSync, leaving, epoch);
+        List<Member> members = inSync.stream()
+                .map(member -> member.node() == leader ? member : Member.placeholder(member.node()))
+                .toList();
+        return new JournalRow(id, version + 1, epoch, leader, replicas, members, leaving, epoch);
     }
 
     public void write(ByteWriter out) {

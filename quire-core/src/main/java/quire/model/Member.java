@@ -12,6 +12,11 @@ public record Member(int node, long incarnation, long disk) {
         return new Member(node, 0, 0);
     }
 
+    /** The same run, once its disk has been shown to be an old copy. */
+    public Member withoutDisk() {
+        return new Member(node, incarnation, 0);
+    }
+
     boolean isPlaceholder() {
         return equals(placeholder(node));
     }

@@ -83,6 +83,27 @@ class DiskTroubleTest extends OneJournalStory {
     }
 
     @Test
+    void damageInTheOnlyCopyStopsTheJournalUntilAnOperatorGivesUpWhatLiesBeforeIt() {
+        var written = orders.fill(100);
+        b.wipeDisk();
+        c.wipeDisk();
+        a.damageDisk(DiskTroubleTest::flipOldBatch);
+        b.start();
+        c.start();
+        cluster.runFor(ofSeconds(20));
+        assertThat(a.statusOf(orders).waitingFor()).contains("damaged", "accept-loss");
+
+        cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
+        orders.awaitInSync(a, b, c);
+
+        assertThat(orders.produce("paid").awaitAcknowledged()).isEqualTo(100);
+        assertThat(orders.startOffset()).isBetween(1L, 30L);
+        cluster.runFor(ofSeconds(1));
+        assertThat(orders.consumeAllFrom(c))
+                .startsWith(written.subList((int) orders.startOffset(), 100).toArray(String[]::new));
+    }
+
+    @Test
     void aLeaderWithAFullDiskMakesWayForTheOthers() {
         orders.fill(10);
 

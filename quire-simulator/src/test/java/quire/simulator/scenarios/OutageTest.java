@@ -126,6 +126,55 @@ class OutageTest extends OneJournalStory {
         assertThat(orders.consumeAllFrom(a)).containsExactly("paid");
     }
 
+    /** A's disk is from before "paid", and B's is empty. Only C, which fell out of the set later, can tell. */
+    private void spoilBothInSyncDisks() {
+        var old = a.copyDisk();
+        orders.produce("paid").awaitAcknowledged();
+        orders.produce("packed").awaitAcknowledged();
+        cluster.runFor(ofSeconds(1));
+        c.stopCleanly();
+        cluster.runUntil(() -> !c.isRunning(), ofSeconds(10));
+        orders.awaitInSync(a, b);
+        orders.produce("lost").awaitAcknowledged();
+        a.replaceDisk(old);
+        b.wipeDisk();
+    }
+
+    @Test
+    void twoBadDisksStopTheJournalWhenTheThirdReplicaHasCommittedMoreThanTheyHold() {
+        spoilBothInSyncDisks();
+
+        a.start();
+        b.start();
+        cluster.runFor(ofSeconds(1));
+        c.start();
+        assertItKeepsWaiting();
+        c.kill();
+        assertItKeepsWaiting();
+        assertThat(a.statusOf(orders).waitingFor()).contains("accept-loss");
+
+        c.start();
+        cluster.runFor(ofSeconds(2));
+        cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
+        cluster.healAndSettle();
+        assertThat(orders.consumeAll()).containsExactly("paid", "packed");
+    }
+
+    @Test
+    void oneIntactDiskDoesNotWaitLongForAReplicaOutsideTheSet() {
+        c.kill();
+        orders.awaitInSync(a, b);
+        orders.produce("paid").awaitAcknowledged();
+        a.kill();
+        b.wipeDisk();
+
+        a.start();
+        b.start();
+
+        cluster.runUntil(orders::isServed, ofSeconds(10));
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
     @Test
     void lossIsNotAcceptedWhileThereIsALeader() {
         assertThat(cluster.administer(new AdminCommand.AcceptLoss(orders.journal()))
