@@ -1,6 +1,7 @@
 package quire.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,6 +22,8 @@ import quire.security.Tls;
 
 /** Runs the controller on a node that is one: on a thread of its own, over the Ratis quorum. */
 final class Voter implements Quorum.Listener {
+    private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(5);
+
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
     private final Executor guarded;
@@ -38,7 +41,13 @@ final class Voter implements Quorum.Listener {
         var clusterId = knownClusterId == 0 ? OptionalLong.empty() : OptionalLong.of(knownClusterId);
         quorum = RatisQuorum.start(
                 new QuorumConfig(
-                        config.id(), config.data().resolve("controller"), config.bindHost(), voters, clusterId, tls),
+                        config.id(),
+                        config.data().resolve("controller"),
+                        config.bindHost(),
+                        voters,
+                        clusterId,
+                        SCRUB_INTERVAL,
+                        tls),
                 this,
                 fuse::blow);
         Settings settings = config.settings();

@@ -37,6 +37,7 @@ final class Incarnation implements AutoCloseable {
     private final LocalLog log;
     private final Inbound inbound;
     private final Map<Integer, Surveyor> surveyors;
+    private final VoterScrub scrub;
     private volatile Report lastReport;
     private long votesSought;
     private Timestamp lastActive = Timestamp.currentTime();
@@ -52,6 +53,7 @@ final class Incarnation implements AutoCloseable {
             throws IOException {
         this.trouble = trouble;
         nodeId = config.nodeId();
+        scrub = new VoterScrub(config.directory(), config.scrubInterval());
         keeper = new Gatekeeper(config, identity);
         outbound = new Outbound(config, links, keeper);
         machine = new ListenerMachine(listener, VoterDisk.snapshots(config.directory()), keeper, trouble);
@@ -123,6 +125,17 @@ final class Incarnation implements AutoCloseable {
         } else if (lastActive.elapsedTimeMs() > STUCK_CANDIDATE_MILLIS) {
             throw new IOException("its election has stalled");
         }
+        if (own.stage() == VoteGate.Stage.OPEN) {
+            scrub.tend(log::flushed);
+        }
+        // Mending takes a new start, which can't vote at first. Meanwhile a voter with bad files beats none.
+        if (scrub.foundDamage() && surveyors.keySet().stream().allMatch(this::mayVote)) {
+            throw new IOException("its files are damaged");
+        }
+    }
+
+    boolean hasDamagedFiles() {
+        return scrub.foundDamage();
     }
 
     /** Ratis agrees only while its last entry is from its current term, so this happens once for each lost leader. */

@@ -1,6 +1,7 @@
 package quire.quorum;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import quire.security.Tls;
  * @param directory belongs to the quorum alone
  * @param voters all of them, this node included
  * @param knownClusterId the cluster that the rest of this node's disk belongs to, if any
+ * @param scrubInterval how often its files are checked while it runs
  * @param tls null to talk in the clear, and to anybody
  */
 public record QuorumConfig(
@@ -18,6 +20,7 @@ public record QuorumConfig(
         String bindHost,
         List<Voter> voters,
         OptionalLong knownClusterId,
+        Duration scrubInterval,
         @Nullable Tls tls) {
     /** @param port the quorum's port, not the clients' */
     public record Voter(int id, String host, int port) {}

@@ -181,6 +181,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private void tend(Incarnation incarnation, Alarm alarm) throws IOException {
         Timestamp began = Timestamp.currentTime();
         String loggedWait = "";
+        boolean steppedAside = false;
         while (!stopping.get()) {
             alarm.throwIfRaised();
             incarnation.tend();
@@ -189,6 +190,10 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
                 proposer.check();
                 if (proposer.leadership().isHeldUpByOwnDisk()) {
                     LOG.warn("Controller {} is handing over: its disk is slower than the others'", config.nodeId());
+                    proposer.handOver(incarnation::mayVote);
+                } else if (incarnation.hasDamagedFiles() && !steppedAside) {
+                    // A voter that has fallen behind would be sent them. Only once, since the heir's may be no better.
+                    steppedAside = true;
                     proposer.handOver(incarnation::mayVote);
                 }
             }

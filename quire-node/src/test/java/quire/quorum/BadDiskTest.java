@@ -5,14 +5,18 @@ import static quire.quorum.Voters.staysTrue;
 import static quire.quorum.Voters.succeeds;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.quorum.Switchboard.Fate;
 
 /** Voters that come back with a disk that is old, empty, damaged or someone else's. */
@@ -151,6 +155,49 @@ class BadDiskTest {
                 voters.awaitAgreement();
             }
             assertThat(voters.disk(victim).resolve("damaged")).isNotEmptyDirectory();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"snapshot", "log_inprogress", "raft-meta", "voter"})
+    void damageIsMendedWhileTheVoterRunsButNotWhileItsVoteIsNeeded(String prefix) throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.scrubAllTheTime();
+            int[] followers = voters.allBut(voters.found());
+            int victim = followers[0];
+            voters.commit("large", TWO_MEGABYTES);
+            voters.commit("snapshotted", TWO_MEGABYTES);
+            voters.commit("after the snapshot");
+            voters.awaitAgreement();
+            voters.stop(followers[1]);
+            voters.await(
+                    "its absence to show",
+                    () -> !voters.status(victim).logEndByVoter().containsKey(followers[1]));
+
+            try (var file =
+                    new RandomAccessFile(voters.files(victim, prefix).getFirst().toFile(), "rw")) {
+                file.seek(12);
+                file.write(new byte[48]);
+            }
+            staysTrue("it votes", () -> voters.status(victim).mayVote());
+            assertThat(voters.disk(victim).resolve("damaged")).doesNotExist();
+
+            voters.start(followers[1]);
+            voters.await("a repair", () -> Files.exists(voters.disk(victim).resolve("damaged")));
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
+    void rollingAndPurgingTheLogAreNotTakenForDamage() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.scrubAllTheTime();
+            voters.found();
+
+            for (int i = 0; i < 100; i++) {
+                voters.commit("entry " + i, 200_000);
+                assertThat(Arrays.stream(voters.all()).mapToObj(voters::status)).allMatch(QuorumStatus::mayVote);
+            }
         }
     }
 

@@ -9,6 +9,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -46,6 +47,7 @@ final class Voters implements AutoCloseable {
     private final List<String> acknowledged = new ArrayList<>();
     private @Nullable Switchboard switchboard;
     private int snapshotPadding;
+    private Duration scrubInterval = Duration.ofMinutes(5);
 
     Voters(Path root, int count) {
         this.root = root;
@@ -60,6 +62,10 @@ final class Voters implements AutoCloseable {
 
     void padSnapshots(int bytes) {
         snapshotPadding = bytes;
+    }
+
+    void scrubAllTheTime() {
+        scrubInterval = Duration.ZERO;
     }
 
     int[] all() {
@@ -77,7 +83,7 @@ final class Voters implements AutoCloseable {
                 .mapToObj(other -> new QuorumConfig.Voter(
                         other, "127.0.0.1", other == id || switchboard == null ? ports[other - 1] : switchboard.port()))
                 .toList();
-        return new QuorumConfig(id, disk(id), "127.0.0.1", voters, knownClusterId, null);
+        return new QuorumConfig(id, disk(id), "127.0.0.1", voters, knownClusterId, scrubInterval, null);
     }
 
     void start(int... ids) throws IOException {

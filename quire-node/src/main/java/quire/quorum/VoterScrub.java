@@ -1,0 +1,60 @@
+package quire.quorum;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.ratis.util.Timestamp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a running voter's files now and then. Nothing else does until the next start, which may be after an outage, when
+ * the cluster can least afford to find that a second disk is bad.
+ */
+final class VoterScrub {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterScrub.class);
+
+    /** Ratis goes on appending, renaming and deleting under us, so a flaw counts only if it stays. */
+    private static final int SIGHTINGS = 3;
+
+    private final Path directory;
+    private final Duration interval;
+    private Timestamp scrubbed = Timestamp.currentTime();
+    private int sightings;
+
+    VoterScrub(Path directory, Duration interval) {
+        this.directory = directory;
+        this.interval = interval;
+    }
+
+    /** Blocks on the disk when a scrub is due. Call it a few times a second. */
+    void tend(Supplier<LogEnd> flushed) {
+        if (foundDamage() || (sightings == 0 && scrubbed.elapsedTimeMs() < interval.toMillis())) {
+            return;
+        }
+        Optional<String> flaw = look(flushed.get());
+        scrubbed = Timestamp.currentTime();
+        sightings = flaw.isPresent() ? sightings + 1 : 0;
+        if (foundDamage()) {
+            LOG.warn(
+                    "The controller's files in {} are damaged: {}. They are mended as soon as all the other controllers"
+                            + " may vote. Check the disk.",
+                    directory,
+                    flaw.orElseThrow());
+        }
+    }
+
+    boolean foundDamage() {
+        return sightings >= SIGHTINGS;
+    }
+
+    private Optional<String> look(LogEnd flushed) {
+        try {
+            return VoterDisk.findFlaw(directory, flushed);
+        } catch (IOException e) {
+            return Optional.of(e.toString());
+        }
+    }
+}
