@@ -54,9 +54,9 @@ public final class KafkaServer implements AutoCloseable {
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
         Directory directory = new Directory(broker);
-        Accounts accounts = new Accounts(broker);
+        Accounts accounts = new Accounts(broker, port.loops().getFirst().background());
         TopicAdmin topics = new TopicAdmin(directory, config);
-        FetchApi fetch = new FetchApi(directory, port.loops(), config.memoryBytes());
+        FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().memoryBytes());
 
         List<ApiHandler> handlers = new ArrayList<>(GroupQuota.limit(extraHandlers, accounts));
         handlers.add(ProducerIdApi.handler(broker));

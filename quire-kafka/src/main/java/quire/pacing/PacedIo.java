@@ -5,9 +5,6 @@ import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.nio.NioIoHandler;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -25,10 +22,8 @@ public final class PacedIo implements IoHandler {
         this.restNanos = restNanos;
     }
 
-    /** On epoll where there is one. */
     public static IoHandlerFactory factory(LongSupplier restNanos) {
-        IoHandlerFactory plain = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        return executor -> new PacedIo(plain.newHandler(executor), restNanos);
+        return executor -> new PacedIo(Transport.BEST.io().newHandler(executor), restNanos);
     }
 
     @Override

@@ -42,6 +42,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quire.broker.Standing;
+import quire.kafka.KafkaConfig.Limits;
+import quire.kafka.KafkaConfig.NewTopics;
 import quire.model.Topic;
 
 /** What happens to clients that misbehave, to their neighbours, and to all of them when the node can't serve. */
@@ -49,9 +51,8 @@ class ConnectionTest {
     private static final String ORDERS = "shop.orders";
     private static final int MEMORY_BYTES = 2 << 20;
 
-    private final TestServer node = new TestServer(
-            config -> config.withMemoryBytes(MEMORY_BYTES),
-            ApiHandler.of(ApiKeys.HEARTBEAT, HeartbeatRequestData.class, 1024, (_, _) -> {
+    private final TestServer node =
+            new TestServer(MEMORY_BYTES, ApiHandler.of(ApiKeys.HEARTBEAT, HeartbeatRequestData.class, 1024, (_, _) -> {
                 throw Errors.NOT_COORDINATOR.exception();
             }));
     private final Topic topic = node.broker.createTopic(ORDERS, 1);
@@ -217,7 +218,7 @@ class ConnectionTest {
 
     @Test
     void silentConnectionsAreClosedButALongPollIsNot() {
-        try (var strict = new TestServer(config -> config.withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(1)));
+        try (var strict = new TestServer(Duration.ofSeconds(2), Duration.ofSeconds(1));
                 var polling = new RawClient(strict.port);
                 var idle = new RawClient(strict.port);
                 var unfinished = new RawClient(strict.port)) {
@@ -275,7 +276,7 @@ class ConnectionTest {
 
     @Test
     void aPortInUseIsReportedInOneLine() {
-        var config = KafkaConfig.defaults("127.0.0.1", node.port);
+        var config = TestServer.config(node.port, new NewTopics(false, 1), Limits.USUAL);
 
         assertThatThrownBy(() -> KafkaServer.start(
                         config, node.broker, () -> new QuorumView(1, 1, 1, Map.of()), List.of(), null))

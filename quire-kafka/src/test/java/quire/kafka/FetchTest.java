@@ -30,7 +30,7 @@ import quire.model.Topic;
 class FetchTest {
     private static final String ORDERS = "shop.orders";
 
-    private final TestServer node = new TestServer(config -> config.withMemoryBytes(4 << 20));
+    private final TestServer node = new TestServer(4 << 20);
     private final Topic topic = node.broker.createTopic(ORDERS, 20_000);
     private final RawClient consumer = new RawClient(node.port);
     private final RawClient producer = new RawClient(node.port);

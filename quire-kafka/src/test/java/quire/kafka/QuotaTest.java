@@ -97,6 +97,26 @@ class QuotaTest {
     }
 
     @Test
+    void theAccountsOfTenantsThatAreGoneDoNotPileUp() {
+        try (TestServer open = new TestServer();
+                RawClient client = new RawClient(open.port)) {
+            open.broker.change(new Change.PutTenant(new Tenant("acme", List.of(), Map.of())));
+            open.broker.createTopic("acme.orders", 1);
+            write(client, "acme.orders");
+
+            for (int i = 0; i < 500; i++) {
+                Topic trial = open.broker.createTopic("trial" + i + ".orders", 1);
+                Requests.send(client, trial.name(), 0, Requests.batch("hello"));
+                assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);
+                open.broker.change(new Change.RemoveTopic(trial.number()));
+            }
+
+            assertThat(open.server.accounts().usage()).hasSizeLessThan(200);
+            assertThat(open.server.accounts().usage("acme").bytesIn()).isGreaterThan(100_000);
+        }
+    }
+
+    @Test
     void aConnectionTooManyIsClosedUntilAnotherLeaves() {
         node.setQuotas("acme", Map.of(Quota.CONNECTIONS, 1L));
         assertThatThrownBy(() -> node.connectAs("acme")).isInstanceOf(UncheckedIOException.class);

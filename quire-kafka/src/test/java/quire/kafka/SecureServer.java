@@ -26,6 +26,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import quire.groups.Groups;
+import quire.kafka.KafkaConfig.Limits;
+import quire.kafka.KafkaConfig.NewTopics;
 import quire.model.Change;
 import quire.model.Login;
 import quire.model.Quota;
@@ -52,7 +54,7 @@ final class SecureServer implements AutoCloseable {
     SecureServer() throws IOException {
         tls = Tls.watch(FOLDER);
         server = KafkaServer.start(
-                KafkaConfig.defaults("127.0.0.1", port).withThreads(1).withTopicDefaults(true, 1),
+                TestServer.config(port, new NewTopics(true, 1), Limits.USUAL),
                 broker,
                 () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                 groups.handlers(),

@@ -16,12 +16,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quire.kafka.KafkaConfig.NewTopics;
 
 /** The stock Java producer and consumer against the front end. */
 class StockClientTest {
     private static final TopicPartition ORDERS = new TopicPartition("shop.orders", 0);
 
-    private final TestServer node = new TestServer(config -> config.withTopicDefaults(true, 2));
+    private final TestServer node = new TestServer(new NewTopics(true, 2));
 
     @AfterEach
     void stop() {

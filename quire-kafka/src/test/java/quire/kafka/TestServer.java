@@ -9,30 +9,46 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import quire.kafka.KafkaConfig.Limits;
+import quire.kafka.KafkaConfig.Loops;
+import quire.kafka.KafkaConfig.NewTopics;
 
 /** The real front end on a free port, before an {@link InMemoryBroker}. */
 final class TestServer implements AutoCloseable {
     /** Long enough for anything that should happen at once, on a busy machine. */
     static final Duration PATIENCE = Duration.ofSeconds(20);
 
+    private static final NewTopics ON_REQUEST = new NewTopics(false, 1);
+
     final int port = freePort();
     final InMemoryBroker broker = new InMemoryBroker(port);
     final KafkaServer server;
 
     TestServer() {
-        this(UnaryOperator.identity());
+        this(ON_REQUEST, Limits.USUAL);
     }
 
-    TestServer(UnaryOperator<KafkaConfig> settings, ApiHandler... handlers) {
+    TestServer(NewTopics newTopics) {
+        this(newTopics, Limits.USUAL);
+    }
+
+    TestServer(long memoryBytes, ApiHandler... handlers) {
+        this(ON_REQUEST, new Limits(memoryBytes, Limits.USUAL.idleTimeout(), Limits.USUAL.stallTimeout()), handlers);
+    }
+
+    TestServer(Duration idleTimeout, Duration stallTimeout) {
+        this(ON_REQUEST, new Limits(Limits.USUAL.memoryBytes(), idleTimeout, stallTimeout));
+    }
+
+    private TestServer(NewTopics newTopics, Limits limits, ApiHandler... handlers) {
         try {
             server = KafkaServer.start(
-                    settings.apply(KafkaConfig.defaults("127.0.0.1", port).withThreads(1)),
+                    config(port, newTopics, limits),
                     broker,
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                     List.of(handlers),
@@ -40,6 +56,10 @@ final class TestServer implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static KafkaConfig config(int port, NewTopics newTopics, Limits limits) {
+        return new KafkaConfig("127.0.0.1", port, Loops.of(1, () -> 0), newTopics, limits);
     }
 
     static int freePort() {

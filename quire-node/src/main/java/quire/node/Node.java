@@ -55,19 +55,21 @@ public final class Node implements NodeView {
         this.host = new EngineHost(config, tls, fuse);
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
         this.groups = Groups.start(host.broker());
-        Settings settings = config.settings();
-        KafkaConfig kafkaConfig = KafkaConfig.defaults(
-                        config.bindHost(), config.address().port())
-                .withPace(host.pace())
-                .withTopicDefaults(
-                        settings.get(Settings.TOPICS_AUTO_CREATE), settings.get(Settings.TOPICS_DEFAULT_PARTITIONS));
-        if (settings.get(Settings.CLIENT_THREADS) > 0) {
-            kafkaConfig = kafkaConfig.withThreads(settings.get(Settings.CLIENT_THREADS));
-        }
         // Registering comes last, since other nodes then send clients here.
-        this.kafka = KafkaServer.start(kafkaConfig, host.broker(), this::quorumView, groups.handlers(), tls);
+        this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
         this.http = HttpServer.start(config.bindHost(), config.address().httpPort(), this);
         host.start(voter);
+    }
+
+    private KafkaConfig kafkaConfig() {
+        Settings settings = config.settings();
+        return new KafkaConfig(
+                config.bindHost(),
+                config.address().port(),
+                KafkaConfig.Loops.of(settings.get(Settings.CLIENT_THREADS), host.pace()),
+                new KafkaConfig.NewTopics(
+                        settings.get(Settings.TOPICS_AUTO_CREATE), settings.get(Settings.TOPICS_DEFAULT_PARTITIONS)),
+                KafkaConfig.Limits.USUAL);
     }
 
     /** @throws IOException with a one-line message; the caller should then end the process */

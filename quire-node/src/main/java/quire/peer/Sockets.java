@@ -11,12 +11,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -27,6 +23,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.model.Address;
 import quire.pacing.PacedIo;
+import quire.pacing.Transport;
 import quire.security.Tls;
 
 /** Opens the sockets between nodes, on epoll where there is one. */
@@ -59,7 +56,7 @@ public final class Sockets {
     void listen(Supplier<ChannelHandler> handler) throws IOException {
         ChannelFuture listening = new ServerBootstrap()
                 .group(loop)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(Transport.BEST.listening())
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childHandler(initializer(handler, Tls::acceptNode))
                 .bind(bound)
@@ -87,7 +84,7 @@ public final class Sockets {
                 }
                 new Bootstrap()
                         .group(loop)
-                        .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                        .channel(Transport.BEST.dialling())
                         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                         // Or the source port, which may be another node's own, stays unusable after closing.
                         .option(ChannelOption.SO_REUSEADDR, true)
@@ -113,7 +110,7 @@ public final class Sockets {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
                 channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 1 << 20));
-                if (Epoll.isAvailable()) {
+                if (channel instanceof EpollSocketChannel) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
                 }
                 if (tls != null) {

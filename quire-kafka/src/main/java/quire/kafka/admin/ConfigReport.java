@@ -88,13 +88,13 @@ final class ConfigReport {
                         fixed(
                                 "auto.create.topics.enable",
                                 ConfigType.BOOLEAN,
-                                config.autoCreateTopics(),
+                                config.newTopics().autoCreate(),
                                 "Whether mentioning a topic creates it."),
                         fixed("delete.topic.enable", ConfigType.BOOLEAN, true, "Topics can be deleted."),
                         fixed(
                                 "num.partitions",
                                 ConfigType.INT,
-                                config.defaultPartitions(),
+                                config.newTopics().partitions(),
                                 "For a topic whose creator doesn't say."),
                         fixed("default.replication.factor", ConfigType.INT, JournalRow.COPIES, "For every topic."),
                         fixed("min.insync.replicas", ConfigType.INT, JournalRow.MIN_COPIES, "For every topic."),
@@ -107,7 +107,7 @@ final class ConfigReport {
                         fixed(
                                 "connections.max.idle.ms",
                                 ConfigType.LONG,
-                                config.idleTimeout().toMillis(),
+                                config.limits().idleTimeout().toMillis(),
                                 "Idle connections are closed."),
                         fixed(
                                 "inter.broker.protocol.version",

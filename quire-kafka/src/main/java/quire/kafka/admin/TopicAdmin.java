@@ -61,8 +61,8 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     /** Creates these topics if mentioning a topic may. False if one that is still missing may yet appear. */
     public CompletableFuture<Boolean> createMentioned(List<String> names) {
         List<AdminCommand> commands = names.stream()
-                .filter(name -> config.autoCreateTopics() && isLegalName(name) && !InternalTopics.contains(name))
-                .<AdminCommand>map(name -> creation(name, config.defaultPartitions(), Map.of()))
+                .filter(name -> config.newTopics().autoCreate() && isLegalName(name) && !InternalTopics.contains(name))
+                .<AdminCommand>map(name -> creation(name, config.newTopics().partitions(), Map.of()))
                 .toList();
         if (commands.isEmpty()) {
             return CompletableFuture.completedFuture(true);
@@ -116,7 +116,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     }
 
     private int partitionsOf(CreatableTopic topic) {
-        return topic.numPartitions() == -1 ? config.defaultPartitions() : topic.numPartitions();
+        return topic.numPartitions() == -1 ? config.newTopics().partitions() : topic.numPartitions();
     }
 
     private static Map<String, String> settingsOf(CreatableTopic topic) {

@@ -9,10 +9,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
@@ -30,6 +27,7 @@ import quire.broker.Broker;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.pacing.PacedIo;
+import quire.pacing.Transport;
 
 /** The listening socket and the event loops behind it. */
 public final class ClientPort {
@@ -49,12 +47,12 @@ public final class ClientPort {
         this.config = config;
         this.admitsClients = () -> broker.standing().admitsClients();
         group = new MultiThreadIoEventLoopGroup(
-                config.threads(),
+                config.loops().count(),
                 new ThreadPerTaskExecutor(new DefaultThreadFactory("kafka", true)),
                 new LoopChooser(broker, Runtime.getRuntime().availableProcessors()),
-                PacedIo.factory(config.restNanos()));
-        allocator =
-                new PooledByteBufAllocator(true, 0, config.threads(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
+                PacedIo.factory(config.loops().restNanos()));
+        allocator = new PooledByteBufAllocator(
+                true, 0, config.loops().count(), PAGE_BYTES, PAGES_PER_CHUNK_LOG2, 256, 32, false);
         group.forEach(executor -> loops.put(executor, new Loop((EventLoop) executor, allocator, config)));
     }
 
@@ -65,7 +63,7 @@ public final class ClientPort {
     public void open(Visitor.Reception reception) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
-                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .channel(Transport.BEST.listening())
                 .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)

@@ -285,14 +285,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (visitor.mustLeave()) {
             return true;
         }
-        long stall = loop.config.stallTimeout().toSeconds();
+        long stall = loop.config.limits().stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
         if (outbox.stalledSeconds() > (loop.replies().isExhausted() ? scarceStall : stall)) {
             return true;
         }
         long waited = loop.seconds() - waitingSinceSeconds;
         if (inbox.size() == 0) {
-            return outbox.isEmpty() && waited > loop.config.idleTimeout().toSeconds();
+            return outbox.isEmpty()
+                    && waited > loop.config.limits().idleTimeout().toSeconds();
         }
         boolean inTheWay = reservedBytes > 0 && frontLane().keepsOthersWaiting();
         return progress == Progress.NEEDS_BYTES && waited > (inTheWay ? scarceStall : stall);

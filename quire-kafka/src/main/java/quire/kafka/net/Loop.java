@@ -66,7 +66,7 @@ public final class Loop implements Executor {
         this.eventLoop = eventLoop;
         this.allocator = allocator;
         this.config = config;
-        long share = config.memoryBytes() / config.threads();
+        long share = config.limits().memoryBytes() / config.loops().count();
         messages = new RequestMemory(share, 1);
         questions = new RequestMemory(share / 2, QUESTION_EXPANSION);
         replies = new ReplyMemory(share);

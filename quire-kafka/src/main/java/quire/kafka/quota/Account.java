@@ -1,15 +1,12 @@
 package quire.kafka.quota;
 
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import quire.model.Quota;
 import quire.model.Tenants;
 import quire.security.Bucket;
 
 /** What one tenant has used on this node. All its connections share it. */
 final class Account {
-    private static final long RECOUNT_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final Quota[] QUOTAS = Quota.values();
 
     /** The quotas that are rates come first. */
@@ -17,22 +14,19 @@ final class Account {
 
     private final String tenant;
     private final Tenants tenants;
-    private final LongSupplier countStoredBytes;
+    private final StoredBytes storedBytes;
     private final long[] limits = new long[QUOTAS.length];
     private final long[] totals = new long[RATES];
     private final Bucket[] buckets = new Bucket[RATES];
     private long limitsVersion = -1;
     private int connections;
-    private long storedBytes;
-    private long countedNanos;
 
-    Account(String tenant, Tenants tenants, LongSupplier countStoredBytes) {
+    Account(String tenant, Tenants tenants, StoredBytes storedBytes) {
         this.tenant = tenant;
         this.tenants = tenants;
-        this.countStoredBytes = countStoredBytes;
+        this.storedBytes = storedBytes;
         long now = System.nanoTime();
         Arrays.setAll(buckets, _ -> new Bucket(now));
-        countedNanos = now - RECOUNT_NANOS;
     }
 
     synchronized void spend(Quota rate, long amount) {
@@ -44,20 +38,9 @@ final class Account {
         return buckets[rate.ordinal()].waitMillis(limit(rate), System.nanoTime());
     }
 
-    /** Between counts, whatever was let in is assumed to have been stored. */
     synchronized boolean tryStore(int bytes) {
         long limit = limit(Quota.STORED_BYTES);
-        if (limit == Quota.UNLIMITED) {
-            return true;
-        }
-        long now = System.nanoTime();
-        if (now - countedNanos >= RECOUNT_NANOS) {
-            countedNanos = now;
-            storedBytes = countStoredBytes.getAsLong();
-        }
-        boolean fits = storedBytes + bytes <= limit;
-        storedBytes += fits ? bytes : 0;
-        return fits;
+        return limit == Quota.UNLIMITED || storedBytes.tryAdd(bytes, limit);
     }
 
     synchronized boolean tryConnect() {
@@ -68,6 +51,10 @@ final class Account {
 
     synchronized void disconnect() {
         connections--;
+    }
+
+    synchronized boolean isConnected() {
+        return connections > 0;
     }
 
     synchronized Usage usage(long stored) {

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.model.Quota;
@@ -13,13 +15,19 @@ import quire.model.Topic;
 
 /** The accounts of the tenants that have used this node. Any thread may call it. */
 public final class Accounts {
+    private static final int FIRST_PRUNING_SIZE = 64;
+
     private final Broker broker;
     private final Tenants tenants;
+    private final Executor background;
     private final Map<String, Account> byTenant = new ConcurrentHashMap<>();
+    private final AtomicInteger pruningSize = new AtomicInteger(FIRST_PRUNING_SIZE);
 
-    public Accounts(Broker broker) {
+    /** @param background for work that would hold up an event loop */
+    public Accounts(Broker broker, Executor background) {
         this.broker = broker;
         this.tenants = broker.cluster().catalog().tenants();
+        this.background = background;
     }
 
     boolean areKept() {
@@ -32,9 +40,28 @@ public final class Accounts {
 
     Account of(String tenant) {
         Account account = byTenant.get(tenant);
-        return account != null
-                ? account
-                : byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, () -> storedBytes(tenant)));
+        return account != null ? account : open(tenant);
+    }
+
+    /** Prunes each time that the accounts have doubled, so that it costs little for each and needs no timer. */
+    private Account open(String tenant) {
+        int due = pruningSize.get();
+        if (byTenant.size() >= due && pruningSize.compareAndSet(due, Integer.MAX_VALUE)) {
+            background.execute(() -> {
+                byTenant.entrySet()
+                        .removeIf(entry ->
+                                isGone(entry.getKey()) && !entry.getValue().isConnected());
+                pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
+            });
+        }
+        return byTenant.computeIfAbsent(
+                tenant,
+                _ -> new Account(tenant, tenants, new StoredBytes(() -> count(tenant), background, System::nanoTime)));
+    }
+
+    private boolean isGone(String tenant) {
+        return tenants.named(tenant) == null
+                && broker.cluster().catalog().topicsOf(tenant).isEmpty();
     }
 
     /** Of every tenant that has used this node or has data here. It visits every partition, so is not for a loop. */
@@ -50,19 +77,20 @@ public final class Accounts {
 
     public Usage usage(String tenant) {
         Account account = byTenant.get(tenant);
-        return account == null
-                ? new Usage(tenant, 0, 0, 0, 0, storedBytes(tenant))
-                : account.usage(storedBytes(tenant));
+        long stored = count(tenant).bytes();
+        return account == null ? new Usage(tenant, 0, 0, 0, 0, stored) : account.usage(stored);
     }
 
-    private long storedBytes(String tenant) {
+    private StoredBytes.Count count(String tenant) {
         long bytes = 0;
+        int partitions = 0;
         for (Topic topic : broker.cluster().catalog().topicsOf(tenant)) {
+            partitions += topic.partitionCount();
             for (int index = 0; index < topic.partitionCount(); index++) {
                 LedJournal journal = broker.led(topic.journalOf(index));
                 bytes += journal == null ? 0 : journal.retainedBytes(topic.partitionId(index));
             }
         }
-        return bytes;
+        return new StoredBytes.Count(bytes, partitions);
     }
 }

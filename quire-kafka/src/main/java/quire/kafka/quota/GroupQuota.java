@@ -68,9 +68,21 @@ public final class GroupQuota {
             if (group == null || accounts.limit(Topic.tenantOf(group), Quota.GROUPS) == Quota.UNLIMITED) {
                 return handler.action().apply(context, request);
             }
-            return rolls.computeIfAbsent(Topic.tenantOf(group), Roll::new)
-                    .admit(group, context, () -> handler.action().apply(context, request));
+            return admit(group, context, () -> handler.action().apply(context, request));
         });
+    }
+
+    private CompletableFuture<? extends ApiMessage> admit(
+            String group, RequestContext context, Supplier<CompletableFuture<? extends ApiMessage>> serve) {
+        String tenant = Topic.tenantOf(group);
+        while (true) {
+            Roll roll = rolls.computeIfAbsent(tenant, Roll::new);
+            synchronized (roll) {
+                if (rolls.get(tenant) == roll) {
+                    return roll.admit(group, context, serve);
+                }
+            }
+        }
     }
 
     private static @Nullable String groupMadeBy(ApiMessage request) {
@@ -89,16 +101,21 @@ public final class GroupQuota {
             listing = listGroups
                     .action()
                     .apply(context, new ListGroupsRequestData())
-                    .thenApplyAsync(response -> byTenant((ListGroupsResponseData) response), context.background());
+                    .thenApplyAsync(response -> takeStock((ListGroupsResponseData) response), context.background());
         }
         return listing;
     }
 
-    private static Map<String, Set<String>> byTenant(ListGroupsResponseData response) {
+    /** Every new roll leads to a listing, so this is often enough to drop the old ones. */
+    private Map<String, Set<String>> takeStock(ListGroupsResponseData response) {
         Errors.forCode(response.errorCode()).maybeThrow();
-        return response.groups().stream()
+        Map<String, Set<String>> byTenant = response.groups().stream()
                 .map(ListGroupsResponseData.ListedGroup::groupId)
                 .collect(Collectors.groupingBy(Topic::tenantOf, Collectors.toSet()));
+        rolls.values().stream()
+                .filter(roll -> !byTenant.containsKey(roll.tenant))
+                .forEach(Roll::dropIfSettled);
+        return byTenant;
     }
 
     /** One tenant's groups, with when each was let in. */
@@ -132,6 +149,13 @@ public final class GroupQuota {
                             context.executor());
             last = started;
             return started.thenCompose(reply -> reply.thenApply(ApiMessage.class::cast));
+        }
+
+        synchronized void dropIfSettled() {
+            long now = System.nanoTime();
+            if (last.isDone() && admittedNanos.values().stream().allMatch(at -> now - at > SETTLING_NANOS)) {
+                rolls.remove(tenant, this);
+            }
         }
 
         private synchronized void enrol(String group, Optional<Set<String>> present) {

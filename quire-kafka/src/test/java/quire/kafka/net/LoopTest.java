@@ -17,12 +17,18 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import quire.kafka.KafkaConfig;
+import quire.kafka.KafkaConfig.Limits;
+import quire.kafka.KafkaConfig.Loops;
+import quire.kafka.KafkaConfig.NewTopics;
 
 class LoopTest {
     @Test
     void aClientIsHeardBeforeTheBulkWorkAheadOfItIsDone() throws Exception {
         var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-        var loop = new Loop(group.next(), ByteBufAllocator.DEFAULT, KafkaConfig.defaults("127.0.0.1", 0));
+        var loop = new Loop(
+                group.next(),
+                ByteBufAllocator.DEFAULT,
+                new KafkaConfig("127.0.0.1", 0, Loops.of(1, () -> 0), new NewTopics(false, 1), Limits.USUAL));
         var heard = new CompletableFuture<Integer>();
         var piecesDone = new AtomicInteger();
         Channel listener = new ServerBootstrap()
