@@ -19,6 +19,14 @@ groups:
           summary: No controller leads, so nothing can fail over.
           runbook: Lost quorum
 
+      - alert: QuireDiskFull
+        expr: quire_disk_full == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} takes no messages, since its disk is full."
+          runbook: Full disk
+
       - alert: QuireDiskNearlyFull
         expr: quire_disk_free_bytes / (quire_disk_free_bytes + quire_disk_used_bytes) < 0.1
         for: 1m

@@ -73,4 +73,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [slow-controller-disk](slow-controller-disk.md): one slow disk slowed every failover
 - [full-replica-never-trimmed](full-replica-never-trimmed.md): a replica left out for its full disk never came back
 - [unscrubbed-checkpoints](unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
+- [two-bad-disks](two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended

@@ -17,6 +17,9 @@ retains. The checkpoint that allows the files' deletion carries those trims, and
 entry arrives. If the replica is made leader by accepted loss, it appends them. After ten seconds it also abandons any
 half-done copy, whose batches would never expire.
 
+Later the gap between questions was made to follow the answer's size, 16 KiB to a second and a minute at most
+(`RoomSearch`), since a state includes its producers and a disk may stay full for days.
+
 **Found on the way.** The new system test of `retention.bytes` waited a minute in vain for its space. The `Reclaimer` stopped
 surveying when the first and last files in its queue were both up to date, and a newly closed segment could be caught
 between them until something else died. Files that have had no survey are now tracked apart. `SpaceTest` has the story.

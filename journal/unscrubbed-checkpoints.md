@@ -25,3 +25,4 @@ busy half of the new case in `DamageTest` caught that.
 **Left as it is.** A controller's own files are not scrubbed. And when one member of an in-sync pair has lost its data,
 the other wins without a warning, since nothing can show that its disk is old. Here the third replica, outside the set,
 had a longer log and was not asked; it then stopped with an internal error, on entries that contradicted what it had committed.
+Both were [taken up later](two-bad-disks.md).

@@ -24,7 +24,10 @@ import quire.bench.wire.BenchException;
 @Command(
         name = "bench",
         description = "Load a cluster of Quire or Apache Kafka, measure it and verify every message.",
-        footer = "Exits 0 if every message was verified, 1 if not, 2 for a wrong option, and 3 if it couldn't run.",
+        footer = {
+            "Exits 0 if every message was verified, 1 if not, 2 for a wrong option, and 3 if it couldn't run.",
+            "%nExample:%n  quire bench --bootstrap 127.0.0.1:9092 --partitions 150000 --rate 10000"
+        },
         showDefaultValues = true,
         sortOptions = false,
         abbreviateSynopsis = true)
@@ -80,7 +83,10 @@ public final class BenchCommand implements Callable<Integer> {
                 }));
     }
 
-    @Command(name = "merge", description = "Join the JSON reports of all the shards of one run.")
+    @Command(
+            name = "merge",
+            description = "Join the JSON reports of all the shards of one run.",
+            footer = "%nExample:%n  quire bench merge shard-*.json")
     int merge(
             @Option(names = "--json", paramLabel = "FILE", description = "Write the report here rather than to stdout.")
                     @Nullable

@@ -34,7 +34,9 @@ final class ClusterApi {
     }
 
     ClusterReport.Node node(int id) {
-        return cluster().node(id).orElseThrow(() -> new CommandFailure("there is no node " + id));
+        return cluster()
+                .node(id)
+                .orElseThrow(() -> new CommandFailure("there is no node " + id + "; see `quire status`"));
     }
 
     StopCheck safeToStop(int id) {

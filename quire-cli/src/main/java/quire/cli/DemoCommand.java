@@ -19,7 +19,8 @@ import quire.http.Access;
 @Command(
         name = "demo",
         description =
-                "Start a local cluster, load 150,000 partitions, kill a node, bring it back, verify every message, and clean up.")
+                "Start a local cluster, load 150,000 partitions, kill a node, bring it back, verify every message, and clean up.",
+        footer = "%nExample:%n  quire demo --nodes 5 --rate 2000")
 final class DemoCommand implements Callable<Integer> {
     private static final long BYTES_PER_NODE = 2L << 30;
     private static final int CORES_PER_NODE = 3;

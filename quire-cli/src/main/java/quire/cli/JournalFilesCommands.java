@@ -42,12 +42,15 @@ final class JournalFilesCommands {
         @Nullable
         Integer journal;
 
+        @Mixin
+        Output output;
+
         @Override
         public Integer call() throws IOException {
             try (Disk disk = data.open()) {
                 new StoreInspector(disk).dump(item -> {
                     if (journal == null || journal == item.journal()) {
-                        System.out.println(item);
+                        output.printLine(item, () -> item);
                     }
                 });
             }

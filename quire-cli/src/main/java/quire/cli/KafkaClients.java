@@ -71,7 +71,8 @@ final class KafkaClients {
     }
 
     static CommandFailure noSuchTopic(String topic) {
-        return new CommandFailure("there is no topic " + topic + "; `quire topic create " + topic + "` makes it");
+        return new CommandFailure(
+                "there is no topic " + topic + "; see `quire topic list`, or `quire topic create " + topic + "`");
     }
 
     static CommandFailure explain(KafkaException thrown) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.model.Login;
@@ -37,13 +38,17 @@ final class OperatorCommand {
                 description = "`operators`, in the security folder.")
         Path file;
 
+        @Mixin
+        Output output;
+
         @Override
         public Integer call() throws IOException {
             if (!Login.isLegalName(login) || !Login.tenantOf(login).equals(Tenant.OPERATOR)) {
                 throw new CommandFailure(CommandFailure.MISUSED, "an operator's login is operator, or operator.NAME");
             }
             Path authorities = file.toAbsolutePath().resolveSibling(Secrets.AUTHORITIES);
-            System.out.print(LocalSecurity.lines(new ClientLogin(login, add(login, file), authorities).forJava()));
+            var settings = new ClientLogin(login, add(login, file), authorities).forJava();
+            output.print(settings, () -> LocalSecurity.lines(settings).stripTrailing());
             return 0;
         }
     }

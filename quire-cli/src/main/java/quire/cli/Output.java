@@ -2,6 +2,7 @@ package quire.cli;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
@@ -11,10 +12,24 @@ final class Output {
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
+    /** Apart, so that a command that prints no JSON doesn't wait for it to load. */
+    private static final class Json {
+        static final ObjectMapper MAPPER = new ObjectMapper();
+    }
+
     void print(Object result, Supplier<?> forPeople) {
+        print(result, forPeople, () -> Json.MAPPER.writerWithDefaultPrettyPrinter());
+    }
+
+    /** For results that come one after another: each is a line. */
+    void printLine(Object result, Supplier<?> forPeople) {
+        print(result, forPeople, () -> Json.MAPPER.writer());
+    }
+
+    private void print(Object result, Supplier<?> forPeople, Supplier<ObjectWriter> writer) {
         try {
             String text = json
-                    ? new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(result)
+                    ? writer.get().writeValueAsString(result)
                     : forPeople.get().toString();
             if (!text.isEmpty()) {
                 System.out.println(text);

@@ -68,7 +68,10 @@ final class ProduceCommand implements Callable<Integer> {
         }
         Exception failure = firstFailure.get();
         if (failure != null) {
-            throw new CommandFailure(acknowledged + " acknowledged, but a message failed: " + failure.getMessage());
+            String why = failure instanceof TimeoutException
+                    ? "the cluster didn't take it in time; `quire status` says why"
+                    : failure.getMessage();
+            throw new CommandFailure(acknowledged + " acknowledged, but a message failed: " + why);
         }
         output.print(
                 Map.of("topic", topic, "acknowledged", acknowledged.get()),

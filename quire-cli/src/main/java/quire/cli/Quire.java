@@ -2,12 +2,16 @@ package quire.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.KafkaException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -85,13 +89,17 @@ public final class Quire {
                     .description("Show this help.")
                     .build());
         }
+        if (spec.usageMessage().footer().length == 0 && !spec.subcommands().isEmpty()) {
+            spec.usageMessage().footer("%nFor examples, see `" + spec.qualifiedName() + " COMMAND --help`.");
+        }
         command.getSubcommands().values().forEach(Quire::withHelp);
         return command;
     }
 
-    @Command(description = "List the settings of a node.")
-    void settings() {
-        System.out.print(SettingsReference.markdown());
+    @Command(description = "List the settings of a node.", footer = "%nExample:%n  quire settings | grep disk")
+    void settings(@Mixin Output output) {
+        output.print(
+                SettingsReference.rows(), () -> SettingsReference.markdown().stripTrailing());
     }
 
     @Command(
@@ -112,7 +120,12 @@ public final class Quire {
         String advice = near.isEmpty()
                 ? "see `" + command.getCommandSpec().qualifiedName() + " --help`"
                 : "did you mean " + near.getFirst() + "?";
-        return report(command, new CommandFailure(CommandFailure.MISUSED, message + "; " + advice));
+        return report(
+                command,
+                new CommandFailure(
+                        CommandFailure.MISUSED,
+                        message.replaceFirst("^Unmatched (arguments?) (at|from) index \\d+", "unexpected $1") + "; "
+                                + advice));
     }
 
     private static int reportFailure(Exception thrown, CommandLine command, ParseResult parsed) throws Exception {
@@ -133,7 +146,13 @@ public final class Quire {
     /** The JDK's file errors often have only a path as their message, and their type says the rest. */
     private static String describe(Throwable thrown) {
         String message = thrown.getMessage();
-        return message == null || !message.contains(" ") ? thrown.toString() : message;
+        return switch (thrown) {
+            case NoSuchFileException e -> e.getFile() + ": no such file or folder";
+            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+            case AccessDeniedException e ->
+                e.getFile() + ": permission denied to user " + System.getProperty("user.name");
+            default -> message == null || !message.contains(" ") ? thrown.toString() : message;
+        };
     }
 
     private static int report(CommandLine command, CommandFailure failure) {

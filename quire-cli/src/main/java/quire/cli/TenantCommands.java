@@ -106,7 +106,10 @@ final class TenantCommands {
         }
     }
 
-    @Command(name = "list", description = "List the tenants that have been created or given quotas.")
+    @Command(
+            name = "list",
+            description = "List the tenants that have been created or given quotas.",
+            footer = "%nExample:%n  quire tenant list")
     static final class ListAll extends Verb {
         @Override
         void run(TenantClient tenants) throws IOException {
@@ -119,7 +122,10 @@ final class TenantCommands {
         }
     }
 
-    @Command(name = "describe", description = "Show a tenant's logins and quotas. For '*', the default quotas.")
+    @Command(
+            name = "describe",
+            description = "Show a tenant's logins and quotas. For '*', the default quotas.",
+            footer = "%nExample:%n  quire tenant describe acme")
     static final class Describe extends Verb {
         @Parameters(paramLabel = "TENANT")
         String name;
@@ -173,7 +179,10 @@ final class TenantCommands {
         }
     }
 
-    @Command(name = "revoke", description = "Remove a login, and close its connections.")
+    @Command(
+            name = "revoke",
+            description = "Remove a login, and close its connections.",
+            footer = "%nExample:%n  quire tenant revoke acme.2026")
     static final class Revoke extends Verb {
         @Parameters(paramLabel = "LOGIN")
         String login;
@@ -208,7 +217,10 @@ final class TenantCommands {
         }
     }
 
-    @Command(name = "delete", description = "Remove a tenant, and close its connections.")
+    @Command(
+            name = "delete",
+            description = "Remove a tenant, and close its connections.",
+            footer = "%nExample:%n  quire tenant delete acme --with-topics")
     static final class Delete extends Verb {
         @Parameters(paramLabel = "TENANT")
         String name;

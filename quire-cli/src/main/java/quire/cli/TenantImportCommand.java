@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,6 +25,9 @@ final class TenantImportCommand implements Callable<Integer> {
 
     @Mixin
     ClusterApi api;
+
+    @Mixin
+    Output output;
 
     private record Row(String name, String password, boolean generated) {
         static Row parse(String line) {
@@ -46,6 +50,9 @@ final class TenantImportCommand implements Callable<Integer> {
                 count += create(
                         rows.subList(from, Math.min(rows.size(), from + TenantClient.MOST_CREATED_AT_ONCE)),
                         new TenantClient(node));
+                if (from + TenantClient.MOST_CREATED_AT_ONCE < rows.size()) {
+                    System.err.println("Created " + count + " so far ...");
+                }
             }
             return count;
         });
@@ -53,7 +60,7 @@ final class TenantImportCommand implements Callable<Integer> {
         return created == rows.size() ? 0 : CommandFailure.FAILED;
     }
 
-    private static int create(List<Row> rows, TenantClient tenants) throws IOException {
+    private int create(List<Row> rows, TenantClient tenants) throws IOException {
         List<String> refusals = tenants.create(rows.parallelStream()
                 .map(row -> new TenantReport.Wanted(
                         row.name, Verifier.of(row.password).encode()))
@@ -63,7 +70,8 @@ final class TenantImportCommand implements Callable<Integer> {
             if (!refusals.get(i).isEmpty()) {
                 System.err.println(row.name + ": " + refusals.get(i));
             } else if (row.generated) {
-                System.out.println(row.name + "," + row.password);
+                output.printLine(
+                        Map.of("login", row.name, "password", row.password), () -> row.name + "," + row.password);
             }
         }
         return Collections.frequency(refusals, "");

@@ -13,7 +13,8 @@ import quire.kafka.quota.Usage;
 
 @Command(
         name = "usage",
-        description = "Show what tenants have used, added up over the running nodes since each one started.")
+        description = "Show what tenants have used, added up over the running nodes since each one started.",
+        footer = "%nExample:%n  quire tenant usage acme")
 final class TenantUsageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Default: all that have used anything.")
     @Nullable

@@ -84,7 +84,7 @@ final class Telemetry {
             }
         }
         List<String> moved = before.journals().stream()
-                .filter(row -> after.journal(row.id()).epoch() != row.epoch())
+                .filter(row -> after.journal(row.id()).leader() != row.leader())
                 .map(row -> {
                     JournalRow now = after.journal(row.id());
                     return row.id() + " to " + (now.hasLeader() ? "node " + now.leader() : "nobody");

@@ -1,12 +1,13 @@
 package quire.kafka;
 
 /**
- * A snapshot for metrics. The last four count from the server's start.
+ * A snapshot for metrics. The last five count from the server's start.
  *
  * @param pausedConnections those waiting for memory that other connections hold
  * @param heldRequestBytes for requests being read or served
  * @param heldReplyBytes for replies not yet taken by their sockets
  * @param droppedConnections closed for bad input or for missing a deadline
+ * @param throttledReplies those that told a client to wait because its tenant is over a quota
  */
 public record KafkaStats(
         long connections,
@@ -17,4 +18,5 @@ public record KafkaStats(
         long requests,
         long bytesIn,
         long bytesOut,
-        long droppedConnections) {}
+        long droppedConnections,
+        long throttledReplies) {}

@@ -59,6 +59,8 @@ class QuotaTest {
             assertThat(Requests.values(acme.call(Requests.fetch(orders, 0), FetchResponseData.class)))
                     .hasSize(1);
 
+            assertThat(node.server.stats().throttledReplies()).isEqualTo(1);
+
             node.setQuotas("acme", Map.of());
             assertThat(Requests.outcome(second)).isEqualTo(Errors.NONE);
         }

@@ -24,6 +24,7 @@ import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.quorum.QuorumStatus;
+import quire.storage.Store;
 import quire.storage.StoreStats;
 
 /**
@@ -63,6 +64,7 @@ final class Metrics {
 
     private void node(NodeReport report) {
         flag("quire.node.ready", report.notReady().isEmpty(), "1 if /health/ready says so.");
+        flag("quire.disk.full", report.engine().space() == Store.Space.FULL, "1 while it refuses writes for that.");
         gauge("quire.node.id", report.id(), "The node's id.");
         QuorumStatus quorum = report.quorum();
         if (quorum != null) {
@@ -78,6 +80,7 @@ final class Metrics {
         counter("quire.client.dropped.connections", clients.droppedConnections(), "Closed for bad input or silence.");
         gauge("quire.client.parked.fetches", clients.parkedFetches(), "Long polls waiting for messages.");
         counter("quire.client.requests", clients.requests(), "Requests started.");
+        counter("quire.client.throttled.replies", clients.throttledReplies(), "Sent to tenants over a rate quota.");
         String moved = "Moved over clients' connections.";
         counter("quire.client.bytes", clients.bytesIn(), moved, "direction", "in");
         counter("quire.client.bytes", clients.bytesOut(), moved, "direction", "out");

@@ -1,8 +1,18 @@
 package quire.node;
 
+import java.util.List;
+
 /** The text of docs/configuration.md. */
 public final class SettingsReference {
+    public record Row(String key, String byDefault, String accepts, String meaning) {}
+
     private SettingsReference() {}
+
+    public static List<Row> rows() {
+        return Settings.known().stream()
+                .map(each -> new Row(each.key(), each.defaultValue().toString(), each.accepts(), each.description()))
+                .toList();
+    }
 
     public static String markdown() {
         var page = new StringBuilder("""
@@ -20,14 +30,9 @@ public final class SettingsReference {
                 | key | default | accepts | meaning |
                 |---|---|---|---|
                 """);
-        for (Setting<?> setting : Settings.known()) {
-            String byDefault = setting.defaultValue().toString();
-            page.append("| `%s` | %s | %s | %s |\n"
-                    .formatted(
-                            setting.key(),
-                            byDefault.isEmpty() ? "unset" : "`" + byDefault + "`",
-                            setting.accepts(),
-                            setting.description()));
+        for (Row row : rows()) {
+            String byDefault = row.byDefault().isEmpty() ? "unset" : "`" + row.byDefault() + "`";
+            page.append("| `%s` | %s | %s | %s |\n".formatted(row.key(), byDefault, row.accepts(), row.meaning()));
         }
         return page.toString();
     }

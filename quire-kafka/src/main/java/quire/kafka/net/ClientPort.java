@@ -112,7 +112,8 @@ public final class ClientPort {
                 sum(loop -> loop.counters.requests.get()),
                 sum(loop -> loop.counters.bytesIn.get()),
                 sum(loop -> loop.counters.bytesOut.get()),
-                sum(loop -> loop.counters.dropped.get()));
+                sum(loop -> loop.counters.dropped.get()),
+                sum(loop -> loop.counters.throttled.sum()));
     }
 
     private long sum(ToLongFunction<Loop> figure) {

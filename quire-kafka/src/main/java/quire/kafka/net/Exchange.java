@@ -79,6 +79,7 @@ public final class Exchange {
         int throttleMillis = allowance().waitMillis(header.apiKey());
         if (throttleMillis > 0) {
             ThrottleNotice.add(response, version, throttleMillis);
+            loop().counters.throttled.increment();
         }
         return Reply.encode(header, response, version, loop().allocator());
     }

@@ -13,6 +13,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,8 @@ public final class Loop implements Executor {
         final Counter bytesIn = new Counter();
         final Counter bytesOut = new Counter();
         final Counter dropped = new Counter();
+        /** Large replies are encoded on other threads. */
+        final LongAdder throttled = new LongAdder();
     }
 
     final Counters counters = new Counters();

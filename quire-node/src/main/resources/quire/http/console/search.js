@@ -14,8 +14,8 @@ const difference = (a, b) => a == null || b == null ? null : a - b;
 async function matches(q) {
   const found = await api('search', { q });
   const list = (title, kind, names) =>
-    [heading(title), ...names.map(name => link(name, { q, [kind]: name })), element('p', {}, faint(names.length ? '' : 'None'))];
-  return [...list('Topics', 'topic', found.topics), ...list('Groups', 'group', found.groups)];
+    element('div', {}, heading(title), ...names.map(name => link(name, { q, [kind]: name })), faint(names.length ? '' : 'None'));
+  return [list('Topics', 'topic', found.topics), list('Groups', 'group', found.groups)];
 }
 
 async function topic(name) {

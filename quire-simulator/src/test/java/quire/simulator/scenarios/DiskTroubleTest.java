@@ -2,6 +2,7 @@ package quire.simulator.scenarios;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -97,10 +98,10 @@ class DiskTroubleTest extends OneJournalStory {
         orders.awaitInSync(a, b, c);
 
         assertThat(orders.produce("paid").awaitAcknowledged()).isEqualTo(100);
-        assertThat(orders.startOffset()).isBetween(1L, 30L);
-        cluster.runFor(ofSeconds(1));
-        assertThat(orders.consumeAllFrom(c))
-                .startsWith(written.subList((int) orders.startOffset(), 100).toArray(String[]::new));
+        long start = requireNonNull(orders.ledBy(a)).startOffset(orders.id());
+        assertThat(start).isBetween(1L, 30L);
+        assertThat(cluster.await(orders.readVia(a, start, 1 << 20)))
+                .startsWith(written.subList((int) start, 100).toArray(String[]::new));
     }
 
     @Test

@@ -1,0 +1,37 @@
+# Beyond one bad disk
+
+We promise to survive one bad disk. [A fault test](unscrubbed-checkpoints.md) showed what two do: 4,875 acknowledged
+messages went without a word. These three changes don't widen the promise. They make a second bad disk rarer, its damage
+louder, and the way out complete. Each was reasoned out and has a scripted test; none was measured.
+
+## A journal that waits instead of forgetting
+
+The in-sync set was a pair: one disk emptied, the other an old copy. The old one won, because nothing in it shows its age.
+
+- *Always wait for an operator when only one disk is intact.* That stops journals after one empty disk and a restart,
+  which we promise to survive.
+- *Keep a commit position in the journal's row.* It would be as old as the last change of the set, and changes the
+  controller's format on disk.
+- *Ask the third replica.* Chosen. A longer log proves nothing, since its tail may never have been committed. A higher
+  **commit** position does: every member had flushed that much. So replicas now report it, and if it lies beyond the best
+  member's log, the controller strikes the members' disks from the row. The journal then says that it waits for an
+  operator, also after the witness has gone. With one intact disk, the election gives the third replica 5 s to appear.
+
+It catches the case that we saw. It misses an old copy that is newer than the third replica's, and a third replica that
+comes later; that one's node may then stop on entries that contradict its own. For these, the controller only warns that
+it has elected a log for which no second disk vouches.
+
+## Scrubbing the controller
+
+Its files were read only at a start. Every five minutes a voter now checks that its snapshot and segments still reach
+what it has flushed. Ratis renames and deletes under the reader, so a flaw must be seen three times running.
+
+Rewriting from memory would mend a snapshot, but not the open segment. So the voter restarts itself, which takes the
+tested path: repair, gate, catch-up. It can't vote meanwhile, so it waits until all the others can.
+
+## A hole in the only copy
+
+Nobody can copy a log with a hole, so its journal never gets the second copy that a commit needs, and `accept-loss`
+didn't help. Letting the copy skip the hole would give every replica a place where consumers stall until retention
+passes it. Instead, after accepted loss, the leader trims the partition to just past the damage (`WriteOff`). Copying
+already passes over what an uncommitted trim covers. The price is the sound messages before the hole.

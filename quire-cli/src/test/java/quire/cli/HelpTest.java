@@ -1,0 +1,33 @@
+package quire.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class HelpTest {
+    private static Stream<CommandLine> verbsUnder(CommandLine command) {
+        return command.getSubcommands().isEmpty()
+                ? Stream.of(command)
+                : command.getSubcommands().values().stream()
+                        .filter(each -> !each.getCommandSpec().usageMessage().hidden())
+                        .flatMap(HelpTest::verbsUnder);
+    }
+
+    @Test
+    void everyCommandShowsAnExampleOfItself() {
+        assertThat(verbsUnder(Quire.commandLine()))
+                .allSatisfy(verb -> assertThat(String.join(
+                                "\n", verb.getCommandSpec().usageMessage().footer()))
+                        .contains("Example", verb.getCommandSpec().qualifiedName()));
+    }
+
+    @Test
+    void everyCommandWithAResultCanPrintItAsJson() {
+        assertThat(verbsUnder(Quire.commandLine())
+                        .filter(verb -> verb.getCommandSpec().findOption("--json") == null)
+                        .map(CommandLine::getCommandName))
+                .containsExactlyInAnyOrder("demo", "node", "completion");
+    }
+}
