@@ -31,12 +31,12 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
     public String waitingFor(JournalRow row) {
         if (row.hasLeader()) {
             List<Integer> others =
-                    row.replicas().stream().filter(node -> node != row.leader()).toList();
+                    row.replicas().stream().filter(node -> node != row.leader()).sorted().toList();
             return inSyncNodes(row).size() >= JournalRow.MIN_COPIES
                     ? ""
                     : "one of nodes " + others + " to run and catch up, since a write needs two copies";
         }
-        List<Integer> members = row.inSync().stream().map(Member::node).toList();
+        List<Integer> members = row.inSync().stream().map(Member::node).sorted().toList();
         List<Integer> down = members.stream()
                 .filter(id -> !(nodes.get(id) instanceof NodeInfo node && node.isRunning()))
                 .toList();
