@@ -30,8 +30,10 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
     /** Why a journal can take no writes, and for whom it waits; empty if the table shows no reason. */
     public String waitingFor(JournalRow row) {
         if (row.hasLeader()) {
-            List<Integer> others =
-                    row.replicas().stream().filter(node -> node != row.leader()).sorted().toList();
+            List<Integer> others = row.replicas().stream()
+                    .filter(node -> node != row.leader())
+                    .sorted()
+                    .toList();
             return inSyncNodes(row).size() >= JournalRow.MIN_COPIES
                     ? ""
                     : "one of nodes " + others + " to run and catch up, since a write needs two copies";
