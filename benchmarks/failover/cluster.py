@@ -1,6 +1,7 @@
 """A local cluster, driven as an operator would: by the command line, signals and the HTTP port."""
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -8,6 +9,7 @@ import tempfile
 import time
 import urllib.request
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 
 PORTS_PER_NODE = 4
@@ -28,7 +30,7 @@ class Cluster:
     def __init__(self, options, size):
         self.options = options
         self.size = size
-        self.bootstrap = ",".join(f"127.0.0.1:{self.port(node)}" for node in (1, 2, 3))
+        self.bootstrap = ",".join(self.address(node) for node in (1, 2, 3))
         self.folder = Path(tempfile.mkdtemp(prefix="failover-", dir=options.data))
         if options.out:
             options.out.mkdir(parents=True, exist_ok=True)
@@ -53,18 +55,28 @@ class Cluster:
     def nodes(self):
         return range(1, self.size + 1)
 
+    def host(self, node):
+        return "127.0.0.1"
+
+    def address(self, node):
+        return f"{self.host(node)}:{self.port(node)}"
+
     def port(self, node):
         return self.options.port + PORTS_PER_NODE * (node - 1)
 
+    def confinement(self):
+        return ["taskset", "-c", self.options.node_cpus] if self.options.node_cpus else []
+
+    def settings(self):
+        return [word for setting in self.options.set for word in ("--set", setting)]
+
     def command(self, *arguments, **how):
         """Starts `quire cluster ...`, whose nodes inherit its processors."""
-        confined = ["taskset", "-c", self.options.node_cpus] if self.options.node_cpus else []
-        return subprocess.Popen([*confined, self.options.quire, "cluster", *arguments, "--dir", self.folder],
+        return subprocess.Popen([*self.confinement(), self.options.quire, "cluster", *arguments, "--dir", self.folder],
                                 stdout=subprocess.DEVNULL, text=True, **how)
 
     def start_stopped(self):
-        settings = [word for setting in self.options.set for word in ("--set", setting)]
-        return self.command("up", "--nodes", str(self.size), "--port", str(self.options.port), *settings,
+        return self.command("up", "--nodes", str(self.size), "--port", str(self.options.port), *self.settings(),
                             stderr=subprocess.PIPE)
 
     def grow(self, size):
@@ -79,7 +91,7 @@ class Cluster:
 
     def ask(self, node, path, method="GET"):
         """The body of the answer, or None if there is no good one."""
-        request = urllib.request.Request(f"http://127.0.0.1:{self.port(node) + 3}{path}", method=method,
+        request = urllib.request.Request(f"http://{self.host(node)}:{self.port(node) + 3}{path}", method=method,
                                          headers={"Content-Type": "application/json"})
         try:
             with HTTP.open(request, timeout=10) as answer:
@@ -95,6 +107,13 @@ class Cluster:
 
     def log(self, node):
         return (self.folder / f"node-{node}.log").read_text()
+
+    def logged_after(self, moment, pattern, nodes):
+        """How many milliseconds after a time of day each such line of these nodes was logged."""
+        stamps = (stamp for node in nodes
+                  for stamp in re.findall(rf"^(\S+ \S+) \w+ +(?:{pattern})", self.log(node), re.MULTILINE))
+        delays = (round(1000 * (datetime.fromisoformat(stamp).timestamp() - moment)) for stamp in stamps)
+        return sorted(delay for delay in delays if delay >= 0)
 
 
 def finish(process):

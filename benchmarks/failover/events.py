@@ -6,6 +6,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from . import network
 from .bystander import Bystander, journals_of_topic
 from .cluster import finish, until
 
@@ -36,10 +37,10 @@ def victims(cluster, options, controller):
         yield survey, survey["controller"] if controller else turn
 
 
-def await_commits(cluster, survey, victim):
-    """Returns once every journal of the victim, which is out, has committed without it."""
+def await_commits(cluster, survey, victim, answers=False):
+    """Returns once every journal of the victim has committed again. If it still answers, it may be their leader."""
     def committed(journals):
-        peers = {node for journal in journals for node in journal["replicas"]} - {victim}
+        peers = {node for journal in journals for node in journal["replicas"]} - (set() if answers else {victim})
         with ThreadPoolExecutor(8) as pool:
             replicas = [row for report in pool.map(cluster.report, peers) for row in report["engine"]["replicas"]]
         return [(row["journal"], row["role"].upper(), row["committedEnd"]) for row in replicas]
@@ -86,16 +87,27 @@ def restart(cluster, load, victim):
             "metadata that it pulls, bytes": ready["engine"]["counters"]["metadataBytes"]}
 
 
+def failover_times(cluster, survey, victim, time_of_day):
+    """The cluster's own part of the stall, from the nodes' logs."""
+    def first(pattern):
+        return cluster.logged_after(time_of_day, pattern, cluster.nodes())[0]
+
+    led = [journal["id"] for journal in survey["journals"] if journal["leader"] == victim]
+    return {"until it is known to be down, ms": first(f"Node {victim} is down"),
+            "until new leaders serve, ms": max((first(f"Took over journal {id} ") for id in led), default=0)}
+
+
 def kill(cluster, load, options, controller=False):
     journals = journals_of_topic(cluster)
     for before, victim in victims(cluster, options, controller):
         witness = 1 if victim != 1 else 2
         bystander = Bystander(cluster, journals, before, victim)
-        began = time.monotonic()
+        began, time_of_day = time.monotonic(), time.time()
         cluster.signal(victim, signal.SIGKILL)
         await_commits(cluster, before, victim)
         load.await_caught_up(not_before=began + 1.5)
         figures = {"node": victim, "stall, ms": load.stall_ms(began)} | bystander.stop()
+        figures |= failover_times(cluster, before, victim, time_of_day)
         down = cluster.survey(witness)
         figures |= restart(cluster, load, victim)
         after = cluster.survey(witness)
@@ -128,7 +140,47 @@ def pause(cluster, load, options, controller=False):
         yield figures | {"stall, ms": load.stall_ms(began)}
 
 
-def rolling_restart(cluster, load, _):
+def isolation(cluster, _, victim):
+    host = cluster.host(victim)
+    return network.both_ways(host, network.EVERY_NODE) + network.from_clients(host, cluster.port(victim))
+
+
+def one_way_cut(cluster, _, victim):
+    """Odd nodes hear no other, and even ones aren't heard. Clients still reach them."""
+    ends = network.EVERY_NODE, cluster.host(victim)
+    return network.one_way(*(ends if victim % 2 else reversed(ends)))
+
+
+def two_node_cut(cluster, survey, victim):
+    """From the follower with which it shares the most of the journals that it leads."""
+    followers = [node for journal in survey["journals"] if journal["leader"] == victim
+                 for node in journal["inSync"] if node != victim]
+    return network.both_ways(cluster.host(victim), cluster.host(statistics.mode(followers)))
+
+
+def cut(rules, controller=False):
+    def event(cluster, load, options):
+        for before, victim in victims(cluster, options, controller):
+            network.cut(rules(cluster, before, victim))
+            began = time.monotonic()
+            await_commits(cluster, before, victim, answers=True)
+            figures = {"node": victim, "until its journals commit, ms": millis_since(began)}
+            time.sleep(max(0, began + options.request_timeout + 3.5 - time.monotonic()))
+            network.heal()
+            time.sleep(1)
+            await_rejoined(cluster, load, victim)
+            until("all replicas to be in sync", lambda: all(
+                len(journal["inSync"]) >= 3 for journal in cluster.survey()["journals"]), every=0.5)
+            yield figures | {"stall, ms": load.stall_ms(began)}
+    return event
+
+
+def rolling_restarts(cluster, load, options):
+    for _ in range(options.rolls):
+        yield from rolling_restart(cluster, load)
+
+
+def rolling_restart(cluster, load):
     """One trial a node. The last lasts until that node leads again."""
     began = time.monotonic()
     rolling = cluster.command("restart", stderr=subprocess.PIPE)
@@ -218,7 +270,11 @@ EVENTS = {
     "kill-controller": lambda *context: kill(*context, controller=True),
     "pause": pause,
     "pause-controller": lambda *context: pause(*context, controller=True),
-    "rolling-restart": rolling_restart,
+    "cut": cut(isolation),
+    "cut-controller": cut(isolation, controller=True),
+    "cut-one-way": cut(one_way_cut),
+    "cut-two-nodes": cut(two_node_cut),
+    "rolling-restart": rolling_restarts,
     "resize": resize,
     "calm": calm,
 }

@@ -19,7 +19,7 @@ class Load:
         self.stop_file = cluster.folder / "stop"
         self.log = cluster.folder / "bench.log"
         # A consumer waits on a paused node for its whole timeout, and its messages must outlast that.
-        pausing = any(event.startswith("pause") for event in options.event)
+        pausing = any(event.startswith(("pause", "cut")) for event in options.event)
         retention = ["--hot-retention", f"{options.request_timeout + 15}s"] if pausing else []
         self.process = subprocess.Popen(
             [options.quire, "bench", "--bootstrap", cluster.bootstrap, "--partitions", str(options.partitions),

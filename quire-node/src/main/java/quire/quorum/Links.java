@@ -1,5 +1,6 @@
 package quire.quorum;
 
+import java.net.InetAddress;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -26,12 +27,14 @@ final class Links implements AutoCloseable {
 
     private final Map<Integer, Link> links;
     private final @Nullable Tls tls;
+    private final String bindHost;
     // A socket's own timeout doesn't cover writing to a peer that has stopped reading.
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("quorum-deadlines").factory());
 
     Links(QuorumConfig config) {
         tls = config.tls();
+        bindHost = config.bindHost();
         links = config.others().stream()
                 .collect(Collectors.toMap(Voter::id, voter -> new Link(voter, new ConcurrentLinkedDeque<>())));
         deadlines.setRemoveOnCancelPolicy(true);
@@ -91,6 +94,12 @@ final class Links implements AutoCloseable {
     private Connection connect(Voter voter) throws IOException {
         Socket socket = new Socket();
         try {
+            // From the address that we listen on, so that firewalls can tell controllers on one host apart.
+            InetAddress own = InetAddress.getByName(bindHost);
+            if (!own.isAnyLocalAddress()) {
+                socket.setReuseAddress(true);
+                socket.bind(new InetSocketAddress(own, 0));
+            }
             socket.connect(new InetSocketAddress(voter.host(), voter.port()), CONNECT_TIMEOUT_MILLIS);
             return new Connection(socket, tls == null ? socket : tls.betweenNodes(socket, voter.host()));
         } catch (IOException e) {

@@ -239,6 +239,7 @@ final class FetchLink {
 
     private void disconnected() {
         client.meter.error("fetch: connection lost");
+        client.router.disconnected(node);
         sessionId = 0;
         sessionEpoch = 0;
         Stream.concat(members.stream(), withoutOffset.stream())

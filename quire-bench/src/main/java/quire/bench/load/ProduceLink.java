@@ -129,6 +129,7 @@ final class ProduceLink {
     private void answered(List<Sent> batches, @Nullable ProduceResponseData response) {
         if (response == null) {
             client.meter.error("produce: connection lost");
+            client.router.disconnected(node);
             for (Sent sent : batches) {
                 sent.partition.outbox.failed(sent.batch);
                 client.router.lost(sent.partition, node);

@@ -1,5 +1,8 @@
 package quire.bench.load;
 
+import quire.bench.load.LookupQueue.Lane;
+import java.util.EnumSet;
+import java.util.ArrayList;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -23,14 +26,10 @@ import quire.bench.wire.Identity;
 
 /**
  * Finds the leaders of one worker's partitions. It follows a refusal's leader hint at once (KIP-951). Otherwise it asks
- * for the metadata of just the topics concerned, once per retry backoff, and first for those with a write waiting.
+ * for the metadata of just the topics concerned, no sooner than {@link LookupQueue} allows. Like a stock client, it waits
+ * a whole request timeout for a node that doesn't answer, and doesn't ask one whose connection it has just lost.
  */
 final class Router {
-    private static final int TOPICS_PER_LOOKUP = 2_000;
-
-    /** After this long another node is asked as well, since the first may be the one that is frozen. */
-    private static final long LOOKUP_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     static final class Topic {
         final String name;
         Uuid id = Uuid.ZERO_UUID;
@@ -50,10 +49,12 @@ final class Router {
     private final Map<Integer, Connection> lookupConnections = new HashMap<>();
     private final Map<String, Topic> byName = new HashMap<>();
     private final Map<Uuid, Topic> byId = new HashMap<>();
-    private final Set<Topic> urgent = new LinkedHashSet<>();
-    private final Set<Topic> stale = new LinkedHashSet<>();
-    private long lastLookupNanos = System.nanoTime() - LOOKUP_PATIENCE_NANOS;
-    private boolean awaitingLookup;
+    private final LookupQueue<Topic> lookups;
+    private final Set<Lane> awaited = EnumSet.noneOf(Lane.class);
+    /** Those that the latest answer listed, less those that have failed since. */
+    private final List<Integer> askable = new ArrayList<>();
+
+    private long askAgainNanos = System.nanoTime();
     private int turn = ThreadLocalRandom.current().nextInt(1_000);
 
     Router(EventLoop loop, Workload workload, Map<Integer, InetSocketAddress> nodes, Meter meter) {
@@ -61,13 +62,14 @@ final class Router {
         this.workload = workload;
         this.nodes = new TreeMap<>(nodes);
         this.meter = meter;
+        lookups = new LookupQueue<>(workload.retryBackoff);
     }
 
     WirePartition add(int id, Cluster.Topic ofTopic, int index, WireClient client) {
         Topic topic = byName.computeIfAbsent(ofTopic.name(), _ -> new Topic(ofTopic));
         var partition = new WirePartition(id, topic, index, client);
         topic.partitions[index] = partition;
-        stale.add(topic);
+        lookups.add(topic, Lane.READERS);
         return partition;
     }
 
@@ -117,56 +119,62 @@ final class Router {
         }
     }
 
+    void disconnected(int node) {
+        askable.remove(Integer.valueOf(node));
+    }
+
     void lookUp(WirePartition partition) {
-        stale.add(partition.topic);
-        if (!partition.outbox.isEmpty()) {
-            urgent.add(partition.topic);
-        }
+        lookups.add(partition.topic, partition.outbox.isEmpty() ? Lane.READERS : Lane.WRITERS);
     }
 
     void tick(long now) {
-        if (stale.isEmpty()
-                || now - lastLookupNanos
-                        < Math.max(workload.retryBackoff.toNanos(), awaitingLookup ? LOOKUP_PATIENCE_NANOS : 0)) {
+        ask(Lane.WRITERS, now);
+        ask(Lane.READERS, now);
+    }
+
+    private void ask(Lane lane, long now) {
+        if (askable.isEmpty() && now - askAgainNanos >= 0) {
+            askAgainNanos = now + workload.retryBackoff.toNanos();
+            askable.addAll(nodes.keySet());
+        }
+        List<Topic> topics = askable.isEmpty() || awaited.contains(lane) ? List.of() : lookups.take(lane, now);
+        if (topics.isEmpty()) {
             return;
         }
-        List<Integer> ids = List.copyOf(nodes.keySet());
-        int node = ids.get(turn++ % ids.size());
+        int node = askable.get(turn++ % askable.size());
         Connection connection = lookupConnections.compute(
                 node,
                 (_, old) -> old == null || old.isClosed()
                         ? connect(node, workload.credentials().shared())
                         : old);
-        if (connection.inFlight() > 0) {
-            return;
-        }
-        lastLookupNanos = now;
-        awaitingLookup = true;
-        List<String> names = Stream.concat(urgent.stream(), stale.stream())
-                .distinct()
-                .limit(TOPICS_PER_LOOKUP)
-                .map(topic -> topic.name)
-                .toList();
-        connection.send(Cluster.metadataRequest(names), new MetadataResponseData(), this::answered);
+        awaited.add(lane);
+        var request = Cluster.metadataRequest(topics.stream().map(topic -> topic.name).toList());
+        connection.send(request, new MetadataResponseData(), metadata -> {
+            awaited.remove(lane);
+            topics.forEach(lookups::unanswered);
+            if (metadata == null) {
+                disconnected(node);
+            } else {
+                answered(metadata);
+            }
+        });
     }
 
-    private void answered(@Nullable MetadataResponseData metadata) {
-        awaitingLookup = false;
-        if (metadata == null) {
-            return;
+    private void answered(MetadataResponseData metadata) {
+        askable.clear();
+        for (var broker : metadata.brokers()) {
+            learn(broker.nodeId(), broker.host(), broker.port());
+            askable.add(broker.nodeId());
         }
-        metadata.brokers().forEach(broker -> learn(broker.nodeId(), broker.host(), broker.port()));
+        long now = System.nanoTime();
         for (var described : metadata.topics()) {
             Topic topic = byName.get(described.name());
             if (topic == null) {
                 continue;
             }
-            if (Cluster.succeeded(described.errorCode(), "find topic " + topic.name)) {
-                route(topic, described);
-            }
-            // Those still without a leader go to the back of the queue.
-            stale.remove(topic);
-            urgent.remove(topic);
+            boolean news =
+                    Cluster.succeeded(described.errorCode(), "find topic " + topic.name) && route(topic, described);
+            lookups.answered(topic, news, now);
             for (WirePartition partition : topic.partitions) {
                 if (partition != null && partition.leader == WirePartition.NO_LEADER) {
                     lookUp(partition);
@@ -175,21 +183,25 @@ final class Router {
         }
     }
 
-    private void route(Topic topic, MetadataResponseTopic described) {
+    /** Returns whether any partition has a later leader than was known. */
+    private boolean route(Topic topic, MetadataResponseTopic described) {
         if (described.partitions().size() < topic.partitions.length) {
             throw new BenchException("topic " + topic.name + " exists with too few partitions; choose another --topic");
         }
         topic.id = described.topicId();
         byId.put(topic.id, topic);
+        boolean news = false;
         for (var state : described.partitions()) {
             WirePartition partition =
                     state.partitionIndex() < topic.partitions.length ? topic.partitions[state.partitionIndex()] : null;
             if (partition != null
                     && state.leaderEpoch() >= partition.leaderEpoch
                     && nodes.containsKey(state.leaderId())) {
+                news |= state.leaderEpoch() > partition.leaderEpoch;
                 partition.leaderEpoch = state.leaderEpoch();
                 partition.client.move(partition, state.leaderId());
             }
         }
+        return news;
     }
 }

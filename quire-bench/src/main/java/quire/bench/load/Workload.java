@@ -115,7 +115,7 @@ public final class Workload {
             names = "--retry-backoff",
             paramLabel = "TIME",
             converter = Span.class,
-            description = "The pause between looks for a lost leader.")
+            description = "The first pause between looks for a lost leader. It doubles, up to 1 s.")
     public Duration retryBackoff = Duration.ofMillis(100);
 
     @Option(
