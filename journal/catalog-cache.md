@@ -18,10 +18,13 @@ on nothing until the table names its new incarnation. The file is written two se
 With five nodes and 25,000 partitions a restart then pulled 9 KB. [docs/restarts.md](../docs/restarts.md) has the figures
 for 30 nodes.
 
+**Tenants too.** At first their logins and quotas were pulled whole, to keep verifiers off the disks of nodes that aren't
+controllers. But there is a tenant for every few partitions, so a restart still cost more in a larger cluster. They now
+lie on the same shelves. The price is that every node's disk holds salted verifiers, beside the messages that they
+guard. A revoked login can't come back from the file, since its shelf no longer matches.
+
 **What is left.**
-- A topic that changed since the file was written costs its whole shelf, a 256th of the catalog.
-- Tenants' logins and quotas are pulled whole. They follow the number of tenants, and caching them would put credentials
-  on every node's disk.
+- A topic or tenant that changed since the file was written costs its whole shelf, a 256th of the catalog.
 - The node still builds its catalog in memory, which takes time in proportion to the topics.
 
 **What went wrong.** The test that a thousand topics cost no more than ten failed, with 15,563 bytes, once the snapshot

@@ -6,13 +6,13 @@ import quire.model.Ticks;
 import quire.storage.Store;
 
 /**
- * Keeps an image of the catalog on the node's disk, so that its next start needn't pull every topic. Only a change of
- * topics leads to a write, so neither an idle cluster nor a failover causes one.
+ * Keeps an image of the catalog on the node's disk, so that its next start needn't pull every topic and tenant. Only a
+ * change of those leads to a write, so neither an idle cluster nor a failover causes one.
  */
 final class CatalogCache {
     private static final int QUIET_TICKS = 2 * Ticks.PER_SECOND;
     /** A write costs as much as the catalog is large, so a stream of changes must not cause a stream of writes. */
-    private static final int TOPICS_PER_TICK_OF_REST = 200;
+    private static final int ROWS_PER_TICK_OF_REST = 200;
 
     private static final int MAX_UNSAVED_TICKS = 300 * Ticks.PER_SECOND;
 
@@ -44,12 +44,12 @@ final class CatalogCache {
         seenRevision = catalog.revision();
         if ((quietTicks >= QUIET_TICKS && restTicks == 0) || ++unsavedTicks >= MAX_UNSAVED_TICKS) {
             markSaved();
-            restTicks = catalog.topics().size() / TOPICS_PER_TICK_OF_REST;
-            // Topics may change meanwhile. That spoils their shelves at worst, and leads to another write.
+            restTicks = (catalog.topics().size() + catalog.tenants().all().size()) / ROWS_PER_TICK_OF_REST;
+            // Rows that change meanwhile lead to another write.
             node.host()
                     .maintenance()
                     .execute(() -> node.host()
-                            .saveCatalog(CatalogImage.of(catalog.topics()).encode()));
+                            .saveCatalog(CatalogImage.of(catalog).encode()));
         }
     }
 }

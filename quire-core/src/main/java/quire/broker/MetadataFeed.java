@@ -122,11 +122,11 @@ final class MetadataFeed {
         }
         pullAgainTick = 0;
         node.telemetry().metadataBytes +=
-                outset.snapshotWithoutTopics().length + outset.topics().bytes();
-        Optional<List<Topic>> current = saved.topicsWith(outset.topics());
-        if (current.isPresent() && cluster.advanceTo(outset.snapshotWithoutTopics(), current.get(), topics)) {
+                outset.outline().length + outset.rows().bytes();
+        Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
+        if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
             saved = CatalogImage.EMPTY;
-            if (outset.topics().isEmpty()) {
+            if (outset.rows().isEmpty()) {
                 cache.markSaved();
             }
             advanced();

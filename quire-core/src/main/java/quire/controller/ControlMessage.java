@@ -73,7 +73,7 @@ public sealed interface ControlMessage extends Message {
     }
 
     /** The answer to a {@link FirstPull}. */
-    record Outset(byte[] snapshotWithoutTopics, CatalogImage.Difference topics) implements ControlMessage {
+    record Outset(byte[] outline, CatalogImage.Difference rows) implements ControlMessage {
         @Override
         public Lane lane() {
             return Lane.BULK;
@@ -116,7 +116,7 @@ public sealed interface ControlMessage extends Message {
                 out.int8(FIRST_TAG + 10).int32(m.journal()).int32(m.epoch()).int32(m.successor());
             case Knock m -> out.int8(FIRST_TAG + 11).bool(m.answer());
             case FirstPull m -> out.int8(FIRST_TAG + 12).list(m.digests(), (digest, o) -> o.bytes(digest));
-            case Outset m -> m.topics().write(out.int8(FIRST_TAG + 13).bytes(m.snapshotWithoutTopics()));
+            case Outset m -> m.rows().write(out.int8(FIRST_TAG + 13).bytes(m.outline()));
         }
     }
 

@@ -57,7 +57,7 @@ public final class Controller implements Quorum.Listener {
             return;
         }
         if (message instanceof FirstPull(var digests)) {
-            network.send(from.node(), new Outset(state.snapshotWithoutTopics(), image().beyond(digests)));
+            network.send(from.node(), new Outset(state.outline(), image().beyond(digests)));
             return;
         }
         if (message instanceof Hello && state.clusterId() != 0) {
@@ -93,7 +93,7 @@ public final class Controller implements Quorum.Listener {
     private CatalogImage image() {
         if (imageRevision != state.catalog().revision()) {
             imageRevision = state.catalog().revision();
-            image = CatalogImage.of(state.catalog().topics());
+            image = CatalogImage.of(state.catalog());
         }
         return image;
     }

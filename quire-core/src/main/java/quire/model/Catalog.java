@@ -86,12 +86,12 @@ public final class Catalog {
         return partitionsByJournal.getOrDefault(journal, 0);
     }
 
-    /** For the writing thread only. Rises whenever a topic changes in this copy, and means nothing to other copies. */
+    /** For the writing thread only. Rises whenever a row changes in this copy, and means nothing to other copies. */
     public long revision() {
-        return revision;
+        return revision + tenants.version();
     }
 
-    /** For the writing thread only. May be true by chance. */
+    /** For a controller's writing thread only. May be true by chance. */
     public boolean wasRecentlyDeleted(String name) {
         return deletedNameHashes.contains(name.hashCode());
     }
@@ -132,16 +132,23 @@ public final class Catalog {
         partitionCount += sign * (topic.partitionCount() - fromIndex);
     }
 
-    void write(ByteWriter out, Collection<Topic> topics) {
-        out.int64(nextTopicNumber).list(topics, Topic::write).list(deletedNameHashes, (hash, o) -> o.int32(hash));
+    void write(ByteWriter out) {
+        out.int64(nextTopicNumber).list(topics(), Topic::write).list(deletedNameHashes, (hash, o) -> o.int32(hash));
         tenants.write(out);
     }
 
+    /** The same layout with all its lists empty. */
+    void writeOutline(ByteWriter out) {
+        Catalog empty = new Catalog();
+        empty.nextTopicNumber = nextTopicNumber;
+        empty.write(out);
+    }
+
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
-    void advanceTo(ByteReader in, List<Topic> leftOut, ClusterState.Observer observer) {
+    void advanceTo(ByteReader in, CatalogImage.Rows leftOut, ClusterState.Observer observer) {
         long next = in.int64();
         List<Topic> topics =
-                Stream.concat(in.list(Topic::read).stream(), leftOut.stream()).toList();
+                Stream.concat(in.list(Topic::read).stream(), leftOut.topics().stream()).toList();
         Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
         for (Topic topic : List.copyOf(byNumber.values())) {
             if (!kept.contains(topic.number())) {
@@ -161,6 +168,7 @@ public final class Catalog {
         nextTopicNumber = next;
         deletedNameHashes.clear();
         deletedNameHashes.addAll(in.list(ByteReader::int32));
-        tenants.advanceTo(in.hasMore() ? in.list(Tenant::read) : List.of());
+        List<Tenant> listed = in.hasMore() ? in.list(Tenant::read) : List.of();
+        tenants.advanceTo(Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
     }
 }

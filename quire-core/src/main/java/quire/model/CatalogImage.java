@@ -11,20 +11,24 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A catalog's topics, encoded on a fixed number of shelves, so that whoever has an earlier image needs only the shelves
+ * A catalog's topics and tenants, encoded on a fixed number of shelves, so that whoever has an earlier image needs only the shelves
  * that differ. Shelves are known by their content and never by a version. So an image that is old, damaged, another
  * cluster's or from a history that the controllers have lost is merely less useful.
  */
 public final class CatalogImage {
     private static final int SHELVES = 256;
     private static final int DIGEST_BYTES = 16;
-    /** Stands for a shelf that the receiver has. A real one holds at least its count of topics. */
+    /** Stands for a shelf that the receiver has. A real one holds at least its two counts. */
     private static final byte[] SAME = new byte[0];
 
-    public static final CatalogImage EMPTY = of(List.of());
+    public static final CatalogImage EMPTY = of(List.of(), List.of());
 
     private final List<byte[]> shelves;
     private final List<byte[]> digests;
+
+    public record Rows(List<Topic> topics, List<Tenant> tenants) {
+        static final Rows NONE = new Rows(List.of(), List.of());
+    }
 
     /** @param fingerprint of the whole image that these shelves complete */
     public record Difference(List<byte[]> shelves, byte[] fingerprint) {
@@ -58,15 +62,23 @@ public final class CatalogImage {
                 shelves, shelves.stream().map(shelf -> digest(List.of(shelf))).toList());
     }
 
-    public static CatalogImage of(Collection<Topic> topics) {
-        List<List<Topic>> shelves = IntStream.range(0, SHELVES)
-                .<List<Topic>>mapToObj(_ -> new ArrayList<>())
+    /** Any thread may call it. Rows that change meanwhile spoil their shelves at worst. */
+    public static CatalogImage of(Catalog catalog) {
+        return of(catalog.topics(), catalog.tenants().all());
+    }
+
+    private static CatalogImage of(Collection<Topic> topics, Collection<Tenant> tenants) {
+        List<Rows> shelves = IntStream.range(0, SHELVES)
+                .mapToObj(_ -> new Rows(new ArrayList<>(), new ArrayList<>()))
                 .toList();
         topics.stream()
                 .sorted(Comparator.comparingLong(Topic::number))
-                .forEach(topic -> shelves.get((int) (topic.number() % SHELVES)).add(topic));
+                .forEach(topic -> shelves.get((int) (topic.number() % SHELVES)).topics().add(topic));
+        tenants.stream()
+                .sorted(Comparator.comparing(Tenant::name))
+                .forEach(tenant -> shelves.get(Math.floorMod(tenant.name().hashCode(), SHELVES)).tenants().add(tenant));
         return ofShelves(shelves.stream()
-                .map(shelf -> new ByteWriter().list(shelf, Topic::write).toArray())
+                .map(shelf -> new ByteWriter().list(shelf.topics(), Topic::write).list(shelf.tenants(), Tenant::write).toArray())
                 .toList());
     }
 
@@ -99,8 +111,8 @@ public final class CatalogImage {
                 digest(digests));
     }
 
-    /** The other image's topics; empty if the difference wasn't taken against this image. */
-    public Optional<List<Topic>> topicsWith(Difference difference) {
+    /** The other image's rows; empty if the difference wasn't taken against this image. */
+    public Optional<Rows> rowsWith(Difference difference) {
         List<byte[]> merged = new ArrayList<>(shelves);
         List<byte[]> mergedDigests = new ArrayList<>(digests);
         for (int i = 0; i < Math.min(SHELVES, difference.shelves().size()); i++) {
@@ -110,11 +122,16 @@ public final class CatalogImage {
                 mergedDigests.set(i, digest(List.of(shelf)));
             }
         }
-        return Arrays.equals(digest(mergedDigests), difference.fingerprint())
-                ? Optional.of(merged.stream()
-                        .flatMap(shelf -> new ByteReader(shelf).list(Topic::read).stream())
-                        .toList())
-                : Optional.empty();
+        if (!Arrays.equals(digest(mergedDigests), difference.fingerprint())) {
+            return Optional.empty();
+        }
+        Rows rows = new Rows(new ArrayList<>(), new ArrayList<>());
+        for (byte[] shelf : merged) {
+            ByteReader in = new ByteReader(shelf);
+            rows.topics().addAll(in.list(Topic::read));
+            rows.tenants().addAll(in.list(Tenant::read));
+        }
+        return Optional.of(rows);
     }
 
     /** Tenants choose names and settings, so it must be hard to make two shelves collide on purpose. */

@@ -1,5 +1,6 @@
 package quire.model;
 
+import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -94,33 +95,33 @@ public final class ClusterState {
     }
 
     public byte[] snapshot() {
-        return snapshot(catalog.topics(), receipts);
+        return snapshot(catalog::write, receipts);
     }
 
     /**
-     * For a node that is starting, so also without receipts, which only controllers read. Its size follows the numbers of
-     * nodes, journals and tenants. The topics travel as a {@link CatalogImage}.
+     * A snapshot for a node that is starting, whose size follows only the numbers of nodes and journals. Topics and tenants
+     * travel as a {@link CatalogImage}. Receipts and deleted names are left out, since only controllers read them.
      */
-    public byte[] snapshotWithoutTopics() {
-        return snapshot(List.of(), new Receipts());
+    public byte[] outline() {
+        return snapshot(catalog::writeOutline, new Receipts());
     }
 
-    private byte[] snapshot(Collection<Topic> topics, Receipts included) {
+    private byte[] snapshot(Consumer<ByteWriter> catalogWriter, Receipts included) {
         ByteWriter out =
                 new ByteWriter().int8(FORMAT).int64(version).int64(clusterId).int64(nextProducerId);
         out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
-        catalog.write(out, topics);
+        catalogWriter.accept(out);
         included.write(out);
         return out.toArray();
     }
 
     /** Jumps ahead to a snapshot. Returns false, and does nothing, if it is no newer than this state. */
     public boolean advanceTo(byte[] snapshot, Observer observer) {
-        return advanceTo(snapshot, List.of(), observer);
+        return advanceTo(snapshot, CatalogImage.Rows.NONE, observer);
     }
 
-    /** The same for a snapshot from which these topics were left out. */
-    public boolean advanceTo(byte[] snapshot, List<Topic> leftOut, Observer observer) {
+    /** The same for an {@link #outline}, and the rows that it left out. */
+    public boolean advanceTo(byte[] snapshot, CatalogImage.Rows leftOut, Observer observer) {
         ByteReader in = new ByteReader(snapshot);
         if (in.int8() != FORMAT) {
             throw new MalformedException("this metadata snapshot was written by a newer version of Quire");

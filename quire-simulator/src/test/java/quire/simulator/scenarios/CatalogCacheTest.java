@@ -1,5 +1,10 @@
 package quire.simulator.scenarios;
 
+import quire.model.TenantCommand;
+import quire.model.Tenants;
+import quire.model.Tenant;
+import quire.model.Quota;
+import quire.model.Login;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,6 +33,29 @@ class CatalogCacheTest {
 
         assertThat(bytesPulledByARestart(node)).isLessThan(few * 5 / 4);
         assertThat(bytesPulledByARestart(cluster.activeController())).isLessThan(few * 5 / 4);
+    }
+
+    @Test
+    void aRestartPullsNoMoreForAThousandTenantsThanForNone() {
+        createTopics(cluster, "orders", 10);
+        long none = bytesPulledByARestart(node);
+
+        administer(cluster, IntStream.range(0, 1000).mapToObj(i -> createTenant("tenant" + i)).toList());
+
+        assertThat(bytesPulledByARestart(node)).isLessThan(none * 5 / 4);
+    }
+
+    @Test
+    void aLoginThatWasRevokedWhileTheNodeWasDownIsNotTakenFromItsImage() {
+        administer(cluster, List.of(createTenant("acme"), createTenant("globex")));
+        node.kill();
+        administer(cluster, List.of(new TenantCommand.Revoke("acme")));
+
+        bytesPulledByARestart(node);
+
+        Tenants tenants = node.broker().cluster().catalog().tenants();
+        assertThat(tenants.login("acme")).isNull();
+        assertThat(tenants.login("globex")).isNotNull();
     }
 
     @Test
@@ -83,23 +111,31 @@ class CatalogCacheTest {
         List<AdminCommand> commands = IntStream.range(0, count)
                 .<AdminCommand>mapToObj(i -> new AdminCommand.CreateTopic(prefix + i, 2, Map.of(), i))
                 .toList();
+        administer(in, commands);
+    }
+
+    private static AdminCommand createTenant(String name) {
+        return new TenantCommand.Create(new Tenant(name, List.of(new Login(name, "verifier of " + name)),
+                Map.of(Quota.values()[0], 1L, Quota.values()[1], 2L)));
+    }
+
+    private static void administer(SimulatedCluster in, List<AdminCommand> commands) {
         in.await(in.node(0).broker().administer(commands, 5000));
         in.runFor(ofSeconds(5));
     }
 
-    /** Also checks that it then has the same topics as everybody else. */
+    /** Also checks that it then has the same catalog as everybody else. */
     private long bytesPulledByARestart(SimulatedNode restarted) {
         restarted.restart();
         cluster.runUntil(() -> restarted.broker().standing() == Standing.SERVING, ofSeconds(10));
         long bytes = restarted.broker().status().counters().metadataBytes();
         cluster.runFor(ofSeconds(5));
         assertThat(cluster.nodes())
-                .allSatisfy(other -> assertThat(topicsOf(other)).isEqualTo(topicsOf(restarted)));
+                .allSatisfy(other -> assertThat(catalogOf(other)).isEqualTo(catalogOf(restarted)));
         return bytes;
     }
 
-    private static byte[] topicsOf(SimulatedNode holder) {
-        List<Topic> topics = List.copyOf(holder.broker().cluster().catalog().topics());
-        return CatalogImage.of(topics).encode();
+    private static byte[] catalogOf(SimulatedNode holder) {
+        return CatalogImage.of(holder.broker().cluster().catalog()).encode();
     }
 }
