@@ -48,8 +48,8 @@ final class CatalogCache {
             // Rows that change meanwhile lead to another write.
             node.host()
                     .maintenance()
-                    .execute(() -> node.host()
-                            .saveCatalog(CatalogImage.of(catalog).encode()));
+                    .execute(() ->
+                            node.host().saveCatalog(CatalogImage.of(catalog).encode()));
         }
     }
 }

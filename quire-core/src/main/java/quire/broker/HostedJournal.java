@@ -30,6 +30,7 @@ final class HostedJournal {
     private final JournalClock clock;
     private final TurnedAway turnedAway;
     private final RangePuller repairs;
+    private final Farewell farewell = new Farewell();
     private JournalRow row;
     private Retention retention;
     private @Nullable Leadership leadership;
@@ -100,7 +101,7 @@ final class HostedJournal {
             node.telemetry().inSyncChanges++;
         }
         if (row.epoch() != before.epoch()) {
-            leaveRole();
+            leaveRole(row.hasLeader() && row.leader() != node.self().node());
             takeRole();
         } else if (leadership != null) {
             leadership.leader().onMetadata(row, node.cluster().topology());
@@ -110,9 +111,16 @@ final class HostedJournal {
     }
 
     void leaveRole() {
+        leaveRole(false);
+    }
+
+    private void leaveRole(boolean succeeded) {
+        farewell.end();
         Leadership ended = leadership;
         leadership = null;
-        if (ended != null) {
+        if (ended != null && succeeded) {
+            farewell.begin(ended);
+        } else if (ended != null) {
             ended.end();
         }
         if (following != null) {
@@ -122,11 +130,11 @@ final class HostedJournal {
     }
 
     void submit(Write write) {
-        if (leadership == null) {
-            refuse(write, Outcome.NOT_LEADER);
-        } else {
+        if (leadership != null) {
             leadership.submit(write);
             node.stir(this);
+        } else if (!farewell.hold(write)) {
+            refuse(write, Outcome.NOT_LEADER);
         }
     }
 
@@ -136,6 +144,7 @@ final class HostedJournal {
     }
 
     void receive(Member from, ReplicationMessage message) {
+        farewell.onMessageOf(message.epoch());
         if (message.epoch() < row.epoch()) {
             if (message instanceof ReplicationMessage.Append || message instanceof ReplicationMessage.Probe) {
                 node.send(from.node(), new ReplicationMessage.Deposed(id(), message.epoch()));
@@ -216,6 +225,7 @@ final class HostedJournal {
     }
 
     void tick() {
+        farewell.tick();
         if (leadership != null) {
             leadership.tick();
             stepAsideIfOffDuty(leadership);
@@ -257,6 +267,9 @@ final class HostedJournal {
 
     /** Whether this node could still make things smoother for clients by waiting before it stops. */
     boolean isWorthWaitingFor() {
+        if (farewell.isUnderWay()) {
+            return true;
+        }
         List<Integer> inSync = node.cluster().topology().inSyncNodes(row);
         return row.isLedBy(node.self())
                 ? hasSuccessor()

@@ -145,9 +145,14 @@ final class Leadership implements LedJournal {
         release(confirmations, leader.confirmedRound(), Outcome.OK);
         leader.sendNews();
         // Resigning only once all is committed means that no client is left wondering about its batch.
-        if (handoverTicksLeft > 0 && serving && replica.committedEnd() == replica.end()) {
+        if (isDrainedForHandover()) {
             leader.resignTo(successor);
         }
+    }
+
+    /** Nothing is uncommitted, and nothing more is appended unless a later tick gives the handover up. */
+    boolean isDrainedForHandover() {
+        return handoverTicksLeft > 0 && serving && replica.committedEnd() == replica.end();
     }
 
     void handOverTo(int preferred) {

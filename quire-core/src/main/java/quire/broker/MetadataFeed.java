@@ -16,7 +16,6 @@ import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.NodeInfo;
 import quire.model.Ticks;
-import quire.model.Topic;
 
 /** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
 final class MetadataFeed {

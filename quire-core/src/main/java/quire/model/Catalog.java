@@ -147,8 +147,8 @@ public final class Catalog {
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
     void advanceTo(ByteReader in, CatalogImage.Rows leftOut, ClusterState.Observer observer) {
         long next = in.int64();
-        List<Topic> topics =
-                Stream.concat(in.list(Topic::read).stream(), leftOut.topics().stream()).toList();
+        List<Topic> topics = Stream.concat(in.list(Topic::read).stream(), leftOut.topics().stream())
+                .toList();
         Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
         for (Topic topic : List.copyOf(byNumber.values())) {
             if (!kept.contains(topic.number())) {
@@ -169,6 +169,7 @@ public final class Catalog {
         deletedNameHashes.clear();
         deletedNameHashes.addAll(in.list(ByteReader::int32));
         List<Tenant> listed = in.hasMore() ? in.list(Tenant::read) : List.of();
-        tenants.advanceTo(Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
+        tenants.advanceTo(
+                Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
     }
 }

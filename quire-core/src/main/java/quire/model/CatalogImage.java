@@ -73,12 +73,18 @@ public final class CatalogImage {
                 .toList();
         topics.stream()
                 .sorted(Comparator.comparingLong(Topic::number))
-                .forEach(topic -> shelves.get((int) (topic.number() % SHELVES)).topics().add(topic));
+                .forEach(topic ->
+                        shelves.get((int) (topic.number() % SHELVES)).topics().add(topic));
         tenants.stream()
                 .sorted(Comparator.comparing(Tenant::name))
-                .forEach(tenant -> shelves.get(Math.floorMod(tenant.name().hashCode(), SHELVES)).tenants().add(tenant));
+                .forEach(tenant -> shelves.get(Math.floorMod(tenant.name().hashCode(), SHELVES))
+                        .tenants()
+                        .add(tenant));
         return ofShelves(shelves.stream()
-                .map(shelf -> new ByteWriter().list(shelf.topics(), Topic::write).list(shelf.tenants(), Tenant::write).toArray())
+                .map(shelf -> new ByteWriter()
+                        .list(shelf.topics(), Topic::write)
+                        .list(shelf.tenants(), Tenant::write)
+                        .toArray())
                 .toList());
     }
 

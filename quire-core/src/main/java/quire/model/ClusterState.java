@@ -1,11 +1,10 @@
 package quire.model;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of all that the controller has committed. One thread advances it; any may read it. */

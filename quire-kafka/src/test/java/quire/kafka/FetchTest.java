@@ -171,6 +171,36 @@ class FetchTest {
     }
 
     @Test
+    void aConsumerThatArrivesBeforeTheNewEpochHasCommittedWaitsForIt() {
+        electThisNodeAgain();
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+        write(producer, ORDERS, 0, batch("paid"));
+
+        assertThat(values(reply())).containsExactly("paid");
+    }
+
+    @Test
+    void butIsRefusedIfThatTakesLong() {
+        int session = openSession(0);
+        electThisNodeAgain();
+
+        consumer.send(fetch(topic, 0).setSessionId(session).setSessionEpoch(1));
+        assertThat(partitions(reply())).isEmpty();
+        consumer.send(fetch(topic).setSessionId(session).setSessionEpoch(2));
+
+        assertThat(firstError(reply())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    private void electThisNodeAgain() {
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(0, 2);
+        node.broker.elect(0);
+    }
+
+    @Test
     void anAdriftNodeKeepsItsConsumersOnlyWhileItCanConfirmThatItLeads() {
         node.broker.setStanding(Standing.ADRIFT);
         producer.send(fetch(topic, 0).setMaxWaitMs(100));

@@ -158,11 +158,12 @@ final class FetchLink {
         } else if (data.errorCode() != 0) {
             Cluster.succeeded(data.errorCode(), "read " + partition.topic.name);
             client.meter.error("fetch: " + Errors.forCode(data.errorCode()));
-            client.router.refused(
-                    partition,
-                    node,
-                    data.currentLeader().leaderId(),
-                    data.currentLeader().leaderEpoch());
+            var hint = data.currentLeader();
+            if (!client.router.followHint(partition, node, hint.leaderId(), hint.leaderEpoch())) {
+                // Only the consumer backs off: a real producer would know nothing of this.
+                remove(partition);
+                client.router.lookUp(partition);
+            }
         } else if (data.records() instanceof MemoryRecords records && records.sizeInBytes() > 0) {
             Batches.read(records.buffer(), new Delivery(partition, client.meter, now));
             changed.add(partition);

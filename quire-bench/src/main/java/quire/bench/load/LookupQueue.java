@@ -76,6 +76,13 @@ final class LookupQueue<T> {
         }
     }
 
+    /** A refusal has named a later leader. */
+    void hinted(T topic) {
+        if (backoffs.get(topic) instanceof Backoff backoff) {
+            backoff.nextNanos = firstBackoffNanos;
+        }
+    }
+
     /** The connection failed, so another node may be asked. */
     void unanswered(T topic) {
         if (backoffs.get(topic) instanceof Backoff backoff) {

@@ -184,11 +184,10 @@ final class ProduceLink {
                 Cluster.succeeded(error.code(), "write to " + partition.topic.name);
                 client.meter.error("produce: " + error);
                 partition.outbox.failed(sent.batch);
-                client.router.refused(
-                        partition,
-                        node,
-                        result.currentLeader().leaderId(),
-                        result.currentLeader().leaderEpoch());
+                var hint = result.currentLeader();
+                if (!client.router.followHint(partition, node, hint.leaderId(), hint.leaderEpoch())) {
+                    client.router.lost(partition, node);
+                }
             }
         }
     }

@@ -1,24 +1,21 @@
 package quire.bench.load;
 
-import quire.bench.load.LookupQueue.Lane;
-import java.util.EnumSet;
-import java.util.ArrayList;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.jspecify.annotations.Nullable;
+import quire.bench.load.LookupQueue.Lane;
 import quire.bench.wire.BenchException;
 import quire.bench.wire.Cluster;
 import quire.bench.wire.Connection;
@@ -101,14 +98,15 @@ final class Router {
         }
     }
 
-    /** {@code node} refused the partition, perhaps naming a better leader. */
-    void refused(WirePartition partition, int node, int hintedLeader, int hintedEpoch) {
-        if (hintedLeader != node && hintedEpoch > partition.leaderEpoch && nodes.containsKey(hintedLeader)) {
-            partition.leaderEpoch = hintedEpoch;
-            partition.client.move(partition, hintedLeader);
-        } else {
-            lost(partition, node);
+    /** Returns false if the refusal by {@code node} named no better leader. */
+    boolean followHint(WirePartition partition, int node, int hintedLeader, int hintedEpoch) {
+        if (hintedLeader == node || hintedEpoch <= partition.leaderEpoch || !nodes.containsKey(hintedLeader)) {
+            return false;
         }
+        partition.leaderEpoch = hintedEpoch;
+        lookups.hinted(partition.topic);
+        partition.client.move(partition, hintedLeader);
+        return true;
     }
 
     /** {@code node} failed the partition. That is old news if it has moved since. */
@@ -148,7 +146,8 @@ final class Router {
                         ? connect(node, workload.credentials().shared())
                         : old);
         awaited.add(lane);
-        var request = Cluster.metadataRequest(topics.stream().map(topic -> topic.name).toList());
+        var request =
+                Cluster.metadataRequest(topics.stream().map(topic -> topic.name).toList());
         connection.send(request, new MetadataResponseData(), metadata -> {
             awaited.remove(lane);
             topics.forEach(lookups::unanswered);
@@ -176,7 +175,7 @@ final class Router {
                     Cluster.succeeded(described.errorCode(), "find topic " + topic.name) && route(topic, described);
             lookups.answered(topic, news, now);
             for (WirePartition partition : topic.partitions) {
-                if (partition != null && partition.leader == WirePartition.NO_LEADER) {
+                if (partition != null && partition.fetchLink == null) {
                     lookUp(partition);
                 }
             }

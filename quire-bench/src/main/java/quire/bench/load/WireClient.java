@@ -40,6 +40,9 @@ final class WireClient {
     /** Points the partition's producer and consumer at another node, or at none. */
     void move(WirePartition partition, int leader) {
         if (partition.leader == leader) {
+            if (partition.fetchLink == null && leader != WirePartition.NO_LEADER) {
+                fetchLink(leader).add(partition);
+            }
             return;
         }
         partition.leader = leader;
@@ -48,11 +51,13 @@ final class WireClient {
             partition.fetchLink.remove(partition);
         }
         if (leader != WirePartition.NO_LEADER) {
-            fetchLinks
-                    .computeIfAbsent(leader, node -> new FetchLink(this, node))
-                    .add(partition);
+            fetchLink(leader).add(partition);
             produceLink(leader).enqueue(partition);
         }
+    }
+
+    private FetchLink fetchLink(int leader) {
+        return fetchLinks.computeIfAbsent(leader, node -> new FetchLink(this, node));
     }
 
     private ProduceLink produceLink(int leader) {

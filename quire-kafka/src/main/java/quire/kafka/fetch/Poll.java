@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -23,6 +24,9 @@ final class Poll implements Runnable {
     private static final int HURRIED_WAIT_MILLIS = 5;
     /** Slows a client that we have no memory to serve. */
     private static final int BACKOFF_MILLIS = 50;
+
+    /** Ample for a new leader's first commit. */
+    private static final int EARLY_MILLIS = 300;
 
     private enum State {
         LOOKING,
@@ -45,6 +49,7 @@ final class Poll implements Runnable {
     private final Harvest harvest;
     private final List<Portion> portions = new ArrayList<>(1);
     private final List<Portion> doubtful = new ArrayList<>(0);
+    private final List<Cursor> early = new ArrayList<>(0);
     private final Alarms.Alarm deadline = new Alarms.Alarm(this::expire);
     private State state = State.LOOKING;
     private boolean deadlineSet;
@@ -127,7 +132,7 @@ final class Poll implements Runnable {
             answer();
         } else {
             if (!deadlineSet) {
-                setDeadline(maxWaitMillis);
+                setDeadline(early.isEmpty() ? maxWaitMillis : Math.min(maxWaitMillis, EARLY_MILLIS));
             }
             become(State.PARKED);
         }
@@ -144,12 +149,31 @@ final class Poll implements Runnable {
         }
         switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {
             case Location.Here here -> examine(cursor, here);
+            case Location.Elsewhere(Errors error)
+            when error == Errors.NOT_LEADER_OR_FOLLOWER && waitsForTakeover(cursor) -> early.add(cursor);
             case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
             case Location.Unknown _ -> doubtful.add(portionOf(cursor));
         }
     }
 
+    /**
+     * A consumer that follows a hint is often here before the new epoch has committed. A refusal could name no newer
+     * leader, so each of the journal's consumers would back off and ask for metadata.
+     */
+    private boolean waitsForTakeover(Cursor cursor) {
+        Topic topic = session.directory.topicIfElectedHere(cursor.partition);
+        if (topic == null) {
+            return false;
+        }
+        if (cursor.watch == null) {
+            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EARLY_MILLIS);
+            session.watches.attach(cursor, topic, cursor.partition.index());
+        }
+        return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
+    }
+
     private void examine(Cursor cursor, Location.Here here) {
+        cursor.earlyUntilNanos = 0;
         session.watches.attach(cursor, here.topic(), here.index()).arm();
         // If the leadership or the topic has changed since it was located, that news is still in the mailbox.
         long start = here.startOffset();
@@ -237,7 +261,20 @@ final class Poll implements Runnable {
         }
     }
 
+    /** The reply to a full fetch may leave out no partition. */
+    private void putOffEarlyCursors() {
+        for (Cursor cursor : early) {
+            if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
+                session.enqueue(cursor);
+                if (full) {
+                    fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+                }
+            }
+        }
+    }
+
     private void answer() {
+        putOffEarlyCursors();
         if (exchange.allowance().isMetered()) {
             chargeReads();
         }

@@ -1,10 +1,5 @@
 package quire.simulator.scenarios;
 
-import quire.model.TenantCommand;
-import quire.model.Tenants;
-import quire.model.Tenant;
-import quire.model.Quota;
-import quire.model.Login;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +10,11 @@ import org.junit.jupiter.api.Test;
 import quire.broker.Standing;
 import quire.model.AdminCommand;
 import quire.model.CatalogImage;
-import quire.model.Topic;
+import quire.model.Login;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.model.Tenants;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 
@@ -40,7 +39,11 @@ class CatalogCacheTest {
         createTopics(cluster, "orders", 10);
         long none = bytesPulledByARestart(node);
 
-        administer(cluster, IntStream.range(0, 1000).mapToObj(i -> createTenant("tenant" + i)).toList());
+        administer(
+                cluster,
+                IntStream.range(0, 1000)
+                        .mapToObj(i -> createTenant("tenant" + i))
+                        .toList());
 
         assertThat(bytesPulledByARestart(node)).isLessThan(none * 5 / 4);
     }
@@ -115,7 +118,9 @@ class CatalogCacheTest {
     }
 
     private static AdminCommand createTenant(String name) {
-        return new TenantCommand.Create(new Tenant(name, List.of(new Login(name, "verifier of " + name)),
+        return new TenantCommand.Create(new Tenant(
+                name,
+                List.of(new Login(name, "verifier of " + name)),
                 Map.of(Quota.values()[0], 1L, Quota.values()[1], 2L)));
     }
 
