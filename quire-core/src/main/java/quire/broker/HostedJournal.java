@@ -3,8 +3,6 @@ package quire.broker;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.BrokerStatus.Role;
 import quire.controller.ControlMessage;
@@ -22,14 +20,13 @@ import quire.storage.Replica;
 
 /** This node's replica of one journal, in whichever role the journal's row gives it. */
 final class HostedJournal {
-    private static final Logger LOG = LoggerFactory.getLogger(HostedJournal.class);
     private static final int REPORT_TICKS = 3;
 
     private final NodeContext node;
     private final Replica replica;
     private final JournalClock clock;
     private final TurnedAway turnedAway;
-    private final RangePuller repairs;
+    private final Repairs repairs;
     private final Farewell farewell = new Farewell();
     private JournalRow row;
     private Retention retention;
@@ -47,7 +44,7 @@ final class HostedJournal {
         this.clock = new JournalClock(() -> node.host().elapsedNanos() / 1_000_000, lastStampMillis());
         this.retention = new Retention(replica, clock, node);
         this.turnedAway = new TurnedAway(node.host()::elapsedNanos);
-        this.repairs = new RangePuller(this, node);
+        this.repairs = new Repairs(this, node);
     }
 
     long lastStampMillis() {
@@ -175,9 +172,8 @@ final class HostedJournal {
                                 id(), row.lossEpoch(), replica.state().encode()));
             case CopyMessage.WantBatches request -> new CopySource(this, node, from.node()).serve(request);
             default -> {
-                if (message instanceof CopyMessage.SomeBatches batches && repairs.onBatches(batches) >= 0) {
-                    repairs.pull(1);
-                } else if (following != null) {
+                boolean mended = message instanceof CopyMessage.SomeBatches batches && repairs.onBatches(batches);
+                if (!mended && following != null) {
                     following.receive(message);
                 }
             }
@@ -208,14 +204,7 @@ final class HostedJournal {
     }
 
     void onDamaged(OffsetRange range) {
-        if (repairs.isDone()) {
-            LOG.warn(
-                    "Journal {} has damaged data on this disk. It won't be served, and is being copied from another replica.",
-                    id());
-        }
-        repairs.want(List.of(range), replica.committedEnd());
-        repairs.pull(1);
-        new WriteOff(this, node).onDamaged(range);
+        repairs.onDamaged(range);
     }
 
     void install(JournalState state) {
@@ -236,10 +225,7 @@ final class HostedJournal {
             reportLog();
         }
         retention.tick(leadership);
-        if (!repairs.isDone()) {
-            repairs.tick();
-            repairs.pull(1);
-        }
+        repairs.tick();
     }
 
     private void reportLog() {
@@ -319,7 +305,7 @@ final class HostedJournal {
         if (leadership != null && leadership.isStuck() && !isShortOfCopies()) {
             return "nodes " + leadership.leader().awaitedNodes() + " to flush or answer";
         }
-        if (leadership != null && isShortOfCopies() && !repairs.isDone()) {
+        if (leadership != null && isShortOfCopies() && repairs.areUnderWay()) {
             return "an intact copy of what is damaged on node " + row.leader()
                     + "; if no other replica has one, see `quire journal accept-loss`";
         }

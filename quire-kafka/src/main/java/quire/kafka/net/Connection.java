@@ -3,7 +3,6 @@ package quire.kafka.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -28,7 +27,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** After this much work in one turn, the loop's other connections go first. */
     private static final long TURN_NANOS = 500_000;
     /** Memory is set aside for a frame only once this much has come, so that a bare length reserves nothing. */
-    private static final int EARNEST_BYTES = 4096;
+    static final int EARNEST_BYTES = 4096;
     /** How long a stalled client keeps memory that others need. */
     private static final int SCARCE_STALL_SECONDS = 3;
 
@@ -80,7 +79,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         outbox = new Outbox(channel, loop, this::attendSoon);
         waitingSinceSeconds = loop.seconds();
         channel.config()
-                .setRecvByteBufAllocator(new ReadSizes(channel.pipeline().get(SslHandler.class) != null));
+                .setRecvByteBufAllocator(new ReadSizes(
+                        this::expectedBytes, loop.messages, channel.pipeline().get(SslHandler.class) != null));
         loop.add(this);
     }
 
@@ -316,31 +316,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return laneFor(visitor.routes().find(inbox.apiKey(), inbox.apiVersion()));
     }
 
-    /** Reads a large frame in large steps, and otherwise little that a pause would leave waiting in memory. */
-    private final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
-        private static final int READS_PER_TURN = 4;
-        private static final int USUAL_BYTES = 32 << 10;
-        private static final int LARGEST_BYTES = 256 << 10;
-
-        private final int leastBytes;
-
-        /** @param encrypted if so, a frame's last byte may lie at the far end of a TLS record */
-        ReadSizes(boolean encrypted) {
-            super(READS_PER_TURN);
-            leastBytes = encrypted ? USUAL_BYTES : 1;
-        }
-
-        @Override
-        public MaxMessageHandle newHandle() {
-            return new MaxMessageHandle() {
-                @Override
-                public int guess() {
-                    if (reservedBytes > 0) {
-                        return Math.clamp(inbox.missingBytes(), leastBytes, LARGEST_BYTES);
-                    }
-                    return loop.messages.isScarce() ? EARNEST_BYTES : USUAL_BYTES;
-                }
-            };
-        }
+    /** How much of the frame at the front is still to come, if memory is set aside for it; else -1. */
+    private int expectedBytes() {
+        return reservedBytes > 0 ? inbox.missingBytes() : -1;
     }
 }

@@ -2,9 +2,9 @@ package quire.kafka.quota;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +31,6 @@ import quire.model.Topic;
  * any other, the coordinator is asked which groups it has, since they come with a failover and go by expiry.
  */
 public final class GroupQuota {
-    /** How long a group that was let in counts, even if the coordinator doesn't list it yet. */
-    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     /** A tenant that keeps naming new groups must not keep the coordinator listing. */
     private static final long LISTING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -41,7 +38,11 @@ public final class GroupQuota {
     private static final long LISTING_PATIENCE_MILLIS = 500;
 
     private final Accounts accounts;
-    private final Map<String, Roll> rolls = new ConcurrentHashMap<>();
+    private final GroupRolls rolls = new GroupRolls(System::nanoTime);
+
+    /** Requests queue behind one of their tenant's that waits, or a connection's commits could overtake each other. */
+    private final Map<String, CompletableFuture<?>> lastWaiting = new ConcurrentHashMap<>();
+
     private final ApiHandler listGroups;
     private CompletableFuture<Map<String, Set<String>>> listing = completedFuture(Map.of());
     private long listedNanos = System.nanoTime() - LISTING_NANOS;
@@ -75,13 +76,38 @@ public final class GroupQuota {
     private CompletableFuture<? extends ApiMessage> admit(
             String group, RequestContext context, Supplier<CompletableFuture<? extends ApiMessage>> serve) {
         String tenant = Topic.tenantOf(group);
-        while (true) {
-            Roll roll = rolls.computeIfAbsent(tenant, Roll::new);
-            synchronized (roll) {
-                if (rolls.get(tenant) == roll) {
-                    return roll.admit(group, context, serve);
-                }
-            }
+        if (!lastWaiting.containsKey(tenant) && rolls.has(tenant, group)) {
+            return serve.get();
+        }
+        CompletableFuture<Optional<Set<String>>> listed = list(context)
+                .handle((all, failure) ->
+                        failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
+        listed.completeOnTimeout(Optional.empty(), LISTING_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> turn = new CompletableFuture<>();
+        CompletableFuture<?> before =
+                Objects.requireNonNullElse(lastWaiting.put(tenant, turn), completedFuture(tenant));
+        CompletableFuture<CompletableFuture<? extends ApiMessage>> started = before.thenCombineAsync(
+                listed,
+                (_, present) -> {
+                    enrol(tenant, group, present);
+                    return serve.get();
+                },
+                context.executor());
+        return started.whenComplete((_, _) -> {
+                    lastWaiting.remove(tenant, turn);
+                    turn.complete(null);
+                })
+                .thenCompose(reply -> reply.thenApply(ApiMessage.class::cast));
+    }
+
+    private void enrol(String tenant, String group, Optional<Set<String>> present) {
+        present.ifPresent(groups -> rolls.correct(tenant, groups));
+        long limit = accounts.limit(tenant, Quota.GROUPS);
+        if (!rolls.tryEnrol(tenant, group, limit)) {
+            throw present.isEmpty()
+                    ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()
+                    : Errors.GROUP_AUTHORIZATION_FAILED.exception(
+                            "Tenant %s may have at most %d groups on a node.".formatted(tenant, limit));
         }
     }
 
@@ -112,68 +138,7 @@ public final class GroupQuota {
         Map<String, Set<String>> byTenant = response.groups().stream()
                 .map(ListGroupsResponseData.ListedGroup::groupId)
                 .collect(Collectors.groupingBy(Topic::tenantOf, Collectors.toSet()));
-        rolls.values().stream()
-                .filter(roll -> !byTenant.containsKey(roll.tenant))
-                .forEach(Roll::dropIfSettled);
+        rolls.keepOnly(byTenant.keySet());
         return byTenant;
-    }
-
-    /** One tenant's groups, with when each was let in. */
-    private final class Roll {
-        private final String tenant;
-        private final Map<String, Long> admittedNanos = new HashMap<>();
-
-        /** Requests queue behind one that waits, or a connection's commits could overtake each other. */
-        private CompletableFuture<?> last = completedFuture(null);
-
-        Roll(String tenant) {
-            this.tenant = tenant;
-        }
-
-        synchronized CompletableFuture<? extends ApiMessage> admit(
-                String group, RequestContext context, Supplier<CompletableFuture<? extends ApiMessage>> serve) {
-            if (last.isDone() && admittedNanos.containsKey(group)) {
-                return serve.get();
-            }
-            CompletableFuture<Optional<Set<String>>> listed = list(context)
-                    .handle((all, failure) ->
-                            failure == null ? Optional.of(all.getOrDefault(tenant, Set.of())) : Optional.empty());
-            listed.completeOnTimeout(Optional.empty(), LISTING_PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
-            CompletableFuture<CompletableFuture<? extends ApiMessage>> started = last.handle((_, _) -> tenant)
-                    .thenCombineAsync(
-                            listed,
-                            (_, present) -> {
-                                enrol(group, present);
-                                return serve.get();
-                            },
-                            context.executor());
-            last = started;
-            return started.thenCompose(reply -> reply.thenApply(ApiMessage.class::cast));
-        }
-
-        synchronized void dropIfSettled() {
-            long now = System.nanoTime();
-            if (last.isDone() && admittedNanos.values().stream().allMatch(at -> now - at > SETTLING_NANOS)) {
-                rolls.remove(tenant, this);
-            }
-        }
-
-        private synchronized void enrol(String group, Optional<Set<String>> present) {
-            long now = System.nanoTime();
-            present.ifPresent(groups -> {
-                admittedNanos
-                        .entrySet()
-                        .removeIf(known -> now - known.getValue() > SETTLING_NANOS && !groups.contains(known.getKey()));
-                groups.forEach(each -> admittedNanos.putIfAbsent(each, now - SETTLING_NANOS));
-            });
-            long limit = accounts.limit(tenant, Quota.GROUPS);
-            if (!admittedNanos.containsKey(group) && admittedNanos.size() >= limit) {
-                throw present.isEmpty()
-                        ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()
-                        : Errors.GROUP_AUTHORIZATION_FAILED.exception(
-                                "Tenant %s may have at most %d groups on a node.".formatted(tenant, limit));
-            }
-            admittedNanos.putIfAbsent(group, now);
-        }
     }
 }

@@ -1,0 +1,40 @@
+package quire.kafka.net;
+
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.util.function.IntSupplier;
+
+/** Reads a large frame in large steps, and otherwise little that a pause would leave waiting in memory. */
+final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
+    private static final int READS_PER_TURN = 4;
+    private static final int USUAL_BYTES = 32 << 10;
+    private static final int LARGEST_BYTES = 256 << 10;
+
+    private final IntSupplier expectedBytes;
+    private final RequestMemory memory;
+    private final int leastBytes;
+
+    /**
+     * @param expectedBytes negative unless memory is set aside for them
+     * @param encrypted if so, a frame's last byte may lie at the far end of a TLS record
+     */
+    ReadSizes(IntSupplier expectedBytes, RequestMemory memory, boolean encrypted) {
+        super(READS_PER_TURN);
+        this.expectedBytes = expectedBytes;
+        this.memory = memory;
+        this.leastBytes = encrypted ? USUAL_BYTES : 1;
+    }
+
+    @Override
+    public MaxMessageHandle newHandle() {
+        return new MaxMessageHandle() {
+            @Override
+            public int guess() {
+                int expected = expectedBytes.getAsInt();
+                if (expected >= 0) {
+                    return Math.clamp(expected, leastBytes, LARGEST_BYTES);
+                }
+                return memory.isScarce() ? Connection.EARNEST_BYTES : USUAL_BYTES;
+            }
+        };
+    }
+}
