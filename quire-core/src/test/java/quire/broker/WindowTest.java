@@ -67,6 +67,13 @@ class WindowTest {
     }
 
     @Test
+    void staysOpenWhereAMachineStallsTwoTicksInThree() {
+        var held = IntStream.range(0, 600).map(tick -> flood(1, _ -> tick % 3 == 0 ? 5 : 60));
+
+        assertThat(held.skip(100).min().orElseThrow()).isGreaterThan(4 * MIB);
+    }
+
+    @Test
     void aStallIsNotTakenForTheNorm() {
         flood(4, _ -> 200);
 
