@@ -267,14 +267,16 @@ final class HostedJournal {
         return node.cluster().topology().inSyncNodes(row).size() < JournalRow.MIN_COPIES;
     }
 
-    /** The leader first, since it is sure to have everything. */
+    /** Best to copy from first: an in-sync follower has nearly everything, and a third of the leader's traffic. */
     List<Integer> otherRunningReplicas() {
+        List<Integer> inSync = node.cluster().topology().inSyncNodes(row);
         return row.replicas().stream()
                 .filter(id -> {
                     NodeInfo info = node.cluster().topology().node(id);
                     return id != node.self().node() && info != null && info.isRunning();
                 })
-                .sorted(Comparator.comparing(id -> id != row.leader()))
+                .sorted(Comparator.comparing((Integer id) -> !inSync.contains(id))
+                        .thenComparing(id -> id == row.leader()))
                 .toList();
     }
 

@@ -31,7 +31,6 @@ import quire.bench.wire.Connection;
  */
 final class FetchLink {
     private static final int MAX_BYTES = 16 << 20;
-    private static final int MAX_PARTITION_BYTES = 1 << 20;
 
     private final WireClient client;
     private final int node;
@@ -109,7 +108,7 @@ final class FetchLink {
                     .add(new FetchPartition()
                             .setPartition(partition.index)
                             .setFetchOffset(partition.fetchOffset)
-                            .setPartitionMaxBytes(MAX_PARTITION_BYTES));
+                            .setPartitionMaxBytes(client.workload.fetchBytes));
         }
         if (!full) {
             for (WirePartition partition : forgotten) {

@@ -105,6 +105,12 @@ public final class Workload {
     public int batchBytes = 256 * 1024;
 
     @Option(
+            names = "--fetch-size",
+            paramLabel = "BYTES",
+            description = "The most that a consumer takes from one partition in one fetch.")
+    public int fetchBytes = 1 << 20;
+
+    @Option(
             names = "--request-timeout",
             paramLabel = "TIME",
             converter = Span.class,

@@ -52,14 +52,14 @@ class DiskTroubleTest extends OneJournalStory {
     }
 
     @Test
-    void aNewReplicaTurnsToAFollowerForWhatIsDamagedOnTheLeader() {
+    void aNewReplicaTurnsToTheLeaderForWhatIsDamagedOnTheFollowerThatItAskedFirst() {
         c.wipeDisk();
         var written = orders.fill(100);
         var repairs = cluster.network()
-                .hold(sent -> sent.from() == b.id()
-                        && sent.to() == a.id()
+                .hold(sent -> sent.from() == a.id()
+                        && sent.to() == b.id()
                         && sent.message().lane() == Message.Lane.BULK);
-        a.damageDisk(DiskTroubleTest::flipOldBatch);
+        b.damageDisk(DiskTroubleTest::flipOldBatch);
 
         c.start();
         orders.awaitInSync(a, b, c);
