@@ -130,19 +130,21 @@ def mix():
 def backlog():
     behind = "--topic=behind", "--partitions=3000", "--even=4"
     Load(options.seconds, *behind, rate=60000, warmup=0).finish("leaving a backlog")
-    for readers in [0, 3000] * 3:
+    for readers in [0, 3000] * options.runs:
         for node in nodes:
             node.leave_page_cache()
         before = sum(node.device_reads() for node in nodes)
-        # Two generators, and the readers' is niced, so that their own work doesn't count as the producers' latency.
-        start = f"--start-at={int(time.time()) + 9}"
-        producers = Load(5, start, warmup=10, wait=False)
-        consumers = Load(20 if readers else 5, start, *behind, f"--backlog-readers={readers}", rate=100, warmup=10, wait=False)
-        os.setpriority(os.PRIO_PGRP, consumers.process.pid, 19)
+        served = sum(node.metric("disk_read") for node in nodes)
+        # Two generators, so that the readers' own work isn't done on the producers' threads.
+        start = f"--start-at={int(time.time()) + 6}"
+        producers = Load(15, start, warmup=10, wait=False)
+        consumers = Load(25 if readers else 15, start, *behind, f"--backlog-readers={readers}", rate=100, warmup=10, wait=False)
         producers.finish(f"producers, beside {readers} catching up")
+        meanwhile = sum(node.metric("disk_read") for node in nodes) - served
         report = consumers.finish("    those")
         read = sum(node.device_reads() for node in nodes) - before
-        print(f"    {backlog_messages(report) if readers else 0} messages; {read / MB:.0f} MB from the device")
+        print(f"    {backlog_messages(report) if readers else 0} messages; {read / MB:.0f} MB from the device;"
+              f" the nodes had read {meanwhile / MB:.0f} MB when the producers ended")
 
 
 def backlog_messages(report):
@@ -164,7 +166,7 @@ def restart():
         before = [round(node.live_heap() / MB) for node in nodes]
         retain(gigabytes)
         print("live heap, MB:", before, "before filling,", [round(node.live_heap() / MB) for node in nodes], "after")
-        for _ in range(3):
+        for _ in range(options.runs):
             load = Load(6, warmup=8)
             time.sleep(1)
             victim.kill()
@@ -203,6 +205,7 @@ parser.add_argument("--partitions", type=int, default=150000)
 parser.add_argument("--port", type=int, default=9092)
 parser.add_argument("--rate", type=int, default=140000, help="messages a second; by default 150 MB/s of log")
 parser.add_argument("--seconds", type=int, default=60)
+parser.add_argument("--runs", type=int, default=3, help="of each timing")
 parser.add_argument("--retention", type=int, default=30, help="of hot topics, in seconds")
 parser.add_argument("--gigabytes", type=float, nargs="+", default=[1, 10], help="retained on each node")
 parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")

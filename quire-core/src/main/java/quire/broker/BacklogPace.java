@@ -1,66 +1,98 @@
 package quire.broker;
 
+import java.util.Arrays;
 import quire.model.Ticks;
 
 /**
- * Decides how long the reader threads may work in each tick. They share the disk, the CPU and the links with producers,
- * and which of those runs out first depends on the machine. So it watches the result: their time grows while
- * acknowledgements are about as quick as they are without backlog reads, and halves when they aren't.
+ * Decides how much of the time the reader threads may work. They share the disk, the CPU and the links with producers,
+ * and which of those runs out first depends on the machine. So it watches the result: their share grows while each
+ * tick's slowest acknowledgement is like those of calm ticks, in which they rested, and shrinks when it isn't.
  */
 final class BacklogPace {
     private static final long TICK_NANOS = Ticks.MILLIS * 1_000_000L;
-    private static final long LEAST_NANOS = TICK_NANOS / 8;
-    private static final long MOST_NANOS = 4 * TICK_NANOS;
-    private static final long UNNOTICED_MICROS = 500;
 
-    /** What a node has acknowledged since it started, and how long that took in all. */
-    record Acknowledged(long batches, long bytes, long micros) {}
+    // Shares are in threads.
+    private static final double LEAST_SHARE = 1.0 / 16;
+    private static final double FIRST_SHARE = 1.0 / 8;
+    private static final double MOST_SHARE = 4;
 
-    private Acknowledged before = new Acknowledged(0, 0, 0);
-    private long allowedNanos = MOST_NANOS;
+    /** Time that is saved up is spent in one burst, which producers would feel. */
+    private static final long MOST_SAVED_NANOS = 2_000_000;
+
+    private static final long MOST_OWED_NANOS = TICK_NANOS;
+    private static final long UNNOTICED_NANOS = 1_000_000;
+    private static final int CALM_TICKS_KEPT = 50;
+    private static final int TICKS_PER_REST = 8;
+
+    /** A ring of the slowest acknowledgement of each of the latest calm ticks. */
+    private final long[] calmNanos = new long[CALM_TICKS_KEPT];
+
+    private long calmTicks;
+    private long ticksAtLeastShare;
+    private double share = FIRST_SHARE;
+    private long savedNanos;
+    private long savedAtNanos;
     private long usedNanos;
-    private long owedBytes;
-    private long calmMicros;
     private int running;
 
-    boolean mayStart() {
-        return running * TICK_NANOS < allowedNanos && (usedNanos < allowedNanos || owedBytes > 0);
+    BacklogPace(long nowNanos) {
+        savedAtNanos = nowNanos;
     }
 
-    void started(int bytes) {
+    boolean mayStart(long nowNanos) {
+        save(nowNanos);
+        return running < share && savedNanos >= 0 && !isResting();
+    }
+
+    private void save(long nowNanos) {
+        savedNanos += (long) (share * (nowNanos - savedAtNanos));
+        savedAtNanos = nowNanos;
+        if (running == 0) {
+            savedNanos = Math.min(savedNanos, MOST_SAVED_NANOS);
+        }
+    }
+
+    /** If the least share is still too much, perhaps what is calm has changed. Only a rest can tell. */
+    private boolean isResting() {
+        return ticksAtLeastShare % TICKS_PER_REST == TICKS_PER_REST - 1;
+    }
+
+    void started() {
         running++;
-        owedBytes -= bytes;
     }
 
-    void finished(long nanos) {
+    void finished(long tookNanos, long nowNanos) {
+        save(nowNanos);
         running--;
-        usedNanos += nanos;
+        usedNanos += tookNanos;
+        savedNanos = Math.clamp(savedNanos - tookNanos, -MOST_OWED_NANOS, TICK_NANOS);
     }
 
-    void tick(Acknowledged now) {
-        long batches = now.batches - before.batches;
-        if (batches == 0) {
-            allowedNanos = usedNanos == 0 ? allowedNanos : Math.min(2 * allowedNanos, MOST_NANOS);
-        } else {
-            adjust((now.micros - before.micros) / batches);
+    /**
+     * @param slowestAckNanos since the last tick, or -1 if nothing was acknowledged
+     * @param areReadsWaiting whether a larger share would be used
+     */
+    void tick(long slowestAckNanos, boolean areReadsWaiting) {
+        boolean wasCalm = running == 0 && usedNanos < UNNOTICED_NANOS;
+        if (wasCalm && slowestAckNanos >= 0) {
+            calmNanos[(int) (calmTicks++ % CALM_TICKS_KEPT)] = slowestAckNanos;
         }
-        // However the producers fare, a consumer that has fallen behind them must be able to gain on them.
-        owedBytes = Math.min(owedBytes, 0) / 2 + (now.bytes - before.bytes) * 3 / 2;
+        if (!wasCalm && slowestAckNanos > tolerableNanos()) {
+            share = Math.max(share * 0.7, LEAST_SHARE);
+        } else if (areReadsWaiting) {
+            share = Math.min(share * (slowestAckNanos < 0 ? 2 : wasCalm ? 1 : 1.1), MOST_SHARE);
+        } else {
+            // So that the next crowd of readers starts slowly.
+            share += (FIRST_SHARE - share) / 8;
+        }
+        ticksAtLeastShare = share < FIRST_SHARE && areReadsWaiting ? ticksAtLeastShare + 1 : 0;
         usedNanos = 0;
-        before = now;
     }
 
-    private void adjust(long ackMicros) {
-        if (calmMicros == 0) {
-            calmMicros = ackMicros;
-        } else if (usedNanos < LEAST_NANOS || allowedNanos == LEAST_NANOS) {
-            calmMicros += (ackMicros - calmMicros) / 32;
-        }
-        if (ackMicros > calmMicros * 5 / 4 + UNNOTICED_MICROS || usedNanos < allowedNanos / 4) {
-            // Also when it goes unused, so that the next crowd of readers starts slowly.
-            allowedNanos = Math.max(allowedNanos / 2, LEAST_NANOS);
-        } else {
-            allowedNanos = Math.min(allowedNanos + allowedNanos / 8, MOST_NANOS);
-        }
+    /** A little more than most calm ticks stay within. The rest are the machine's own hiccups. */
+    private long tolerableNanos() {
+        long[] sorted = Arrays.copyOf(calmNanos, (int) Math.clamp(calmTicks, 1, CALM_TICKS_KEPT));
+        Arrays.sort(sorted);
+        return sorted[sorted.length * 4 / 5] * 9 / 8 + UNNOTICED_NANOS;
     }
 }

@@ -134,7 +134,7 @@ public final class Engine implements Broker {
         admin.tick();
         producerIds.tick();
         node.catchUpBudget().tick();
-        node.backlogReads().tick(node.telemetry().acknowledgedSoFar());
+        node.backlogReads().tick();
         node.window().tick();
         journals.all().forEach(HostedJournal::tick);
         node.store().tick(host.elapsedNanos() / 1_000_000);

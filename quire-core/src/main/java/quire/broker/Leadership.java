@@ -250,10 +250,23 @@ final class Leadership implements LedJournal {
         long id = topic.partitionId(partition);
         int cost = READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retainedBytes(id));
         return node.backlogReads()
-                .submit(
+                .fetch(
                         topic.tenant(),
                         cost,
+                        consumerAt(id, offset),
                         () -> replica.read(new OffsetRange(id, offset, nextOffset(id)), maxBytes));
+    }
+
+    @Override
+    public boolean isReadUrgent(long partitionId, long offset) {
+        return node.backlogReads().hasEarned(consumerAt(partitionId, offset));
+    }
+
+    private BacklogReads.Consumer consumerAt(long partitionId, long offset) {
+        return new BacklogReads.Consumer(
+                partitionId,
+                offset,
+                () -> replica.state().partition(partitionId) instanceof Partition held ? held.bytesEver() : 0);
     }
 
     @Override

@@ -48,6 +48,9 @@ public interface LedJournal {
      */
     CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes);
 
+    /** Whether the consumer that is at this offset would fall further behind its producer if it had to wait to read. */
+    boolean isReadUrgent(long partitionId, long offset);
+
     /** The first batch that ends after {@code offset} and has a timestamp of at least this. May fail like a read. */
     CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, int partition, long offset, long timestamp);
 

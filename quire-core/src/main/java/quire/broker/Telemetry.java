@@ -57,10 +57,6 @@ final class Telemetry {
         ackLatency[Math.min(ackLatency.length - 1, Long.SIZE - Long.numberOfLeadingZeros(micros))]++;
     }
 
-    BacklogPace.Acknowledged acknowledgedSoFar() {
-        return new BacklogPace.Acknowledged(batches, bytes, ackMicros);
-    }
-
     void tookOver(long nanos) {
         takeovers++;
         takeoverNanos += nanos;

@@ -43,7 +43,7 @@ public final class Partition {
         return startOffset == nextOffset;
     }
 
-    /** The size of every batch that it has ever held. */
+    /** The size of every batch that it has ever held. Other threads may read it, but may see an old value. */
     public long bytesEver() {
         return bytesEver;
     }

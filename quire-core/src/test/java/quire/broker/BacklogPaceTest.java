@@ -2,65 +2,84 @@ package quire.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import quire.model.Ticks;
 
 class BacklogPaceTest {
-    private static final int READ_BYTES = 1 << 20;
+    private static final long MILLI = 1_000_000;
+    private static final long NO_PRODUCERS = -1;
 
-    private final BacklogPace pace = new BacklogPace();
-    private BacklogPace.Acknowledged total = new BacklogPace.Acknowledged(0, 0, 0);
+    private final BacklogPace pace = new BacklogPace(0);
+    private long now;
+    private int running;
+    private int mostReadsInARow;
 
-    private void acknowledge(long batches, long bytes, long microsEach) {
-        total = new BacklogPace.Acknowledged(
-                total.batches() + batches, total.bytes() + bytes, total.micros() + batches * microsEach);
-        pace.tick(total);
-    }
-
-    /** Returns how many reads the tick had room for. */
-    private int readAllThatIsAllowed(int millisEach) {
+    /** A tick in which reads of a millisecond are always waiting. Returns how many it had room for. */
+    private int busyTick(IntToLongFunction slowestAckGivenReads) {
         int reads = 0;
-        for (; pace.mayStart(); reads++) {
-            pace.started(READ_BYTES);
-            pace.finished(millisEach * 1_000_000L);
+        int inARow = 0;
+        for (int millisecond = 0; millisecond < Ticks.MILLIS; millisecond++) {
+            now += MILLI;
+            for (; running > 0; running--) {
+                pace.finished(MILLI, now);
+            }
+            for (; pace.mayStart(now); running++) {
+                pace.started();
+            }
+            reads += running;
+            inARow = running == 0 ? 0 : inARow + 1;
+            mostReadsInARow = Math.max(mostReadsInARow, inARow);
         }
+        pace.tick(slowestAckGivenReads.applyAsLong(reads), true);
         return reads;
     }
 
+    /** Returns the reads of the last. */
+    private int busyTicks(int count, IntToLongFunction slowestAckGivenReads) {
+        for (int tick = 1; tick < count; tick++) {
+            busyTick(slowestAckGivenReads);
+        }
+        return busyTick(slowestAckGivenReads);
+    }
+
     private void calmTraffic() {
-        for (int tick = 0; tick < 20; tick++) {
-            acknowledge(100, 1000, 2000);
+        for (int tick = 0; tick < 50; tick++) {
+            now += Ticks.MILLIS * MILLI;
+            pace.tick((tick % 10 == 0 ? 200 : 10) * MILLI, false);
         }
     }
 
     @Test
     void aCrowdOfReadersStartsSlowlyAndGetsAllTheThreadsIfProducersDoNotNotice() {
         calmTraffic();
-        int reads = readAllThatIsAllowed(1);
-        assertThat(reads).isLessThan(20);
 
-        for (int tick = 0; tick < 40; tick++) {
-            acknowledge(100, 1000, 2000);
-            reads = readAllThatIsAllowed(1);
-        }
+        assertThat(busyTick(_ -> 10 * MILLI)).isLessThan(20);
+        assertThat(mostReadsInARow).isLessThan(5);
 
-        assertThat(reads).isEqualTo(400);
+        assertThat(busyTicks(50, _ -> 10 * MILLI)).isEqualTo(400);
     }
 
     @Test
-    void readersGiveWayBeforeAcknowledgementsTakeTwiceAsLong() {
+    void withNoProducersThereIsSoonNoLimit() {
+        assertThat(busyTicks(8, _ -> NO_PRODUCERS)).isEqualTo(400);
+    }
+
+    @Test
+    void readersGiveWayLongBeforeAcknowledgementsTakeTwiceAsLongHoweverLongTheyGoOn() {
         calmTraffic();
-        for (int tick = 0; tick < 600; tick++) {
-            long ackMicros = 2000 + 20L * readAllThatIsAllowed(1);
-            assertThat(ackMicros).isLessThan(4000);
-            acknowledge(100, 1000, ackMicros);
+        IntToLongFunction slowedByReads = reads -> 10 * MILLI + reads * MILLI / 5;
+
+        for (int tick = 0; tick < 3000; tick++) {
+            assertThat(slowedByReads.applyAsLong(busyTick(slowedByReads))).isLessThan(15 * MILLI);
         }
     }
 
     @Test
-    void aConsumerOnASlowDiskStillGainsOnItsProducer() {
+    void readersAreNotBlamedForGoodWhenSomethingElseHasSlowedTheProducers() {
         calmTraffic();
-        acknowledge(100, 10 * READ_BYTES, 50_000);
+        assertThat(busyTicks(20, _ -> 50 * MILLI)).isLessThan(10);
 
-        assertThat(readAllThatIsAllowed(5)).isGreaterThan(10);
+        assertThat(busyTicks(200, _ -> 50 * MILLI)).isEqualTo(400);
     }
 }

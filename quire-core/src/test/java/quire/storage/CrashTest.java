@@ -30,6 +30,19 @@ class CrashTest {
         }
     }
 
+    /** Each life goes on from where the last one's log ended, mostly before any checkpoint has said so. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void aNodeMayDieAgainAndAgainWithHardlyAnyTimeToWork(long seed) throws IOException {
+        Workload workload = new Workload(seed);
+        workload.run(100);
+        for (int life = 0; life < 30; life++) {
+            workload.disk().failAfter(workload.random.nextInt(30));
+            workload.run(workload.random.nextInt(20));
+            workload.crashAndCheck();
+        }
+    }
+
     private interface Scene {
         void play(Workload workload) throws IOException;
     }

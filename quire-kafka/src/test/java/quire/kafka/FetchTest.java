@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.fetch;
@@ -95,6 +96,26 @@ class FetchTest {
         consumer.send(fetch(topic, 0, 0).setMaxBytes(10));
 
         assertThat(values(reply())).containsExactly("first");
+    }
+
+    @Test
+    void aCrowdBehindASlowDiskWaitsInLineAndAnUrgentReadPassesIt() {
+        write(producer, ORDERS, 0, batch("old"));
+        var slowDisk = new CompletableFuture<Boolean>();
+        node.broker.readsFromDisk = true;
+        node.broker.diskTurn = slowDisk;
+        List<RawClient> crowd = Stream.generate(() -> new RawClient(node.port)).limit(40).toList();
+        crowd.forEach(member -> member.send(fetch(topic, 0)));
+        await("some have no memory to read into", () -> node.stats().parkedFetches() > 20);
+
+        node.broker.diskTurn = CompletableFuture.completedFuture(true);
+        node.broker.urgentReads = true;
+        assertThat(values(consumer.call(fetch(topic, 0), FetchResponseData.class))).containsExactly("old");
+
+        node.broker.urgentReads = false;
+        slowDisk.complete(true);
+        assertThat(crowd).allSatisfy(member -> assertThat(values(member.receive(FetchResponseData.class))).containsExactly("old"));
+        crowd.forEach(RawClient::close);
     }
 
     @Test

@@ -60,6 +60,10 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public volatile CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
     /** Makes every read take the path that a backlog takes. */
     public volatile boolean readsFromDisk;
+    /** Reads from disk wait for this. */
+    public volatile CompletableFuture<Boolean> diskTurn = CompletableFuture.completedFuture(true);
+    /** What {@link LedJournal#isReadUrgent} answers. */
+    public volatile boolean urgentReads;
     /** Makes reads from disk fail, as they do while damage is being mended. */
     public volatile boolean damaged;
     /** Decides each append's outcome. With TIMED_OUT it is appended all the same; with other failures it is not. */

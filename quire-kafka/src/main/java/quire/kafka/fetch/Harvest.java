@@ -22,7 +22,11 @@ final class Harvest implements IntFunction<ByteBuffer> {
     /** Each may return a whole batch beyond its share, so their number bounds the waste. */
     private static final int MAX_DISK_READS = 16;
 
-    private record Backlog(Portion portion, Location.Here location) {}
+    private record Backlog(Portion portion, Location.Here location) {
+        boolean isUrgent() {
+            return location.journal().isReadUrgent(location.partitionId(), portion.readOffset);
+        }
+    }
 
     /** @param batches null if the read failed */
     record DiskRead(Portion portion, @Nullable List<CommittedBatch> batches) {}
@@ -56,6 +60,13 @@ final class Harvest implements IntFunction<ByteBuffer> {
     /** There are records to send, but no memory for any of them. */
     boolean isStarved() {
         return outOfMemory && sizeBytes == 0;
+    }
+
+    /** Forgets that it was starved. */
+    void startOver() {
+        outOfMemory = false;
+        leftSomeBehind = false;
+        usedDisk = false;
     }
 
     boolean needsDisk() {
@@ -97,10 +108,9 @@ final class Harvest implements IntFunction<ByteBuffer> {
     CompletableFuture<List<DiskRead>> readFromDisk() {
         usedDisk = true;
         // Reads hold their memory while they queue, so a crowd of them must leave some for consumers that keep up.
-        if (memory.isScarce()) {
+        if (memory.isScarce() && backlogs.removeIf(backlog -> memory.isExhausted() || !backlog.isUrgent())) {
             outOfMemory = true;
             leftSomeBehind = true;
-            backlogs.clear();
         }
         backlogs.removeIf(backlog -> backlog.portion().error != Errors.NONE);
         int share = Math.max(1, room() / Math.max(1, backlogs.size()));

@@ -1,5 +1,6 @@
 package quire.kafka.fetch;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,8 @@ final class Poll implements Runnable {
     private static final int HURRIED_WAIT_MILLIS = 5;
     /** Slows a client that we have no memory to serve. */
     private static final int BACKOFF_MILLIS = 50;
+    /** Such a client waits in line for memory. If it were sent away soon, a crowd's retries would swamp the node. */
+    private static final int MAX_STARVED_MILLIS = 1000;
 
     /** Ample for a new leader's first commit. */
     private static final int EARLY_MILLIS = 300;
@@ -51,6 +54,7 @@ final class Poll implements Runnable {
     private final List<Portion> doubtful = new ArrayList<>(0);
     private final List<Cursor> early = new ArrayList<>(0);
     private final Alarms.Alarm deadline = new Alarms.Alarm(this::expire);
+    private @Nullable Runnable placeInLine;
     private State state = State.LOOKING;
     private boolean deadlineSet;
     private boolean hurried;
@@ -89,7 +93,7 @@ final class Poll implements Runnable {
     @Override
     public void run() {
         if (state == State.WOKEN) {
-            look();
+            tryAgain();
         }
     }
 
@@ -123,11 +127,7 @@ final class Poll implements Runnable {
         } else if (harvest.needsDisk()) {
             await(harvest.readFromDisk(), loop::executeBulk, reads -> due |= harvest.accept(reads));
         } else if (harvest.isStarved() && !due) {
-            if (!hurried) {
-                hurried = true;
-                setDeadline(BACKOFF_MILLIS);
-            }
-            become(State.PARKED);
+            waitForMemory();
         } else if (due || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
             answer();
         } else {
@@ -136,6 +136,32 @@ final class Poll implements Runnable {
             }
             become(State.PARKED);
         }
+    }
+
+    private void waitForMemory() {
+        if (placeInLine == null) {
+            placeInLine = this::onMemory;
+            if (!hurried) {
+                setDeadline(Math.clamp(maxWaitMillis, BACKOFF_MILLIS, MAX_STARVED_MILLIS));
+            }
+        }
+        loop.replies().joinLine(placeInLine);
+        become(State.PARKED);
+    }
+
+    /** At once, so that the memory is taken before the next in line is called. */
+    private void onMemory() {
+        if (state == State.PARKED) {
+            tryAgain();
+        }
+    }
+
+    private void tryAgain() {
+        if (harvest.isStarved()) {
+            harvest.startOver();
+            portions.forEach(portion -> session.enqueue(portion.cursor));
+        }
+        look();
     }
 
     private void examine(Cursor cursor) {
@@ -300,6 +326,9 @@ final class Poll implements Runnable {
     private void end() {
         become(State.ENDED);
         deadline.cancel();
+        if (placeInLine != null) {
+            loop.replies().leaveLine(placeInLine);
+        }
         harvest.close();
         portions.forEach(portion -> portion.cursor.portion = null);
         session.pollEnded(keepCursors);

@@ -72,7 +72,7 @@ public final class Loop implements Executor {
         long share = config.limits().memoryBytes() / config.loops().count();
         messages = new RequestMemory(share, 1);
         questions = new RequestMemory(share / 2, QUESTION_EXPANSION);
-        replies = new ReplyMemory(share);
+        replies = new ReplyMemory(share, this);
         alarms = new Alarms(eventLoop, this::executeBulk);
         background = new Helper("kafka-background", replies::isExhausted);
         inspector = new Helper("kafka-inspector", () -> false);

@@ -1,5 +1,8 @@
 package quire.kafka.net;
 
+import java.util.concurrent.Executor;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 /** Counts the bytes of a loop's replies, from when they are read or built until their sockets take them. */
 public final class ReplyMemory {
     /** A reply this small is sent however little memory is left. */
@@ -10,12 +13,43 @@ public final class ReplyMemory {
     private final long limit;
     private final Counter used = new Counter();
 
-    ReplyMemory(long limit) {
+    private final Executor loop;
+    private final SequencedSet<Runnable> line = new LinkedHashSet<>();
+    private boolean isCallingNext;
+
+    ReplyMemory(long limit, Executor loop) {
         this.limit = limit;
+        this.loop = loop;
     }
 
     public void add(long bytes) {
         used.add(bytes);
+        callNextSoon();
+    }
+
+    /** Runs the task once memory isn't scarce and those that came before it have had some. */
+    public void joinLine(Runnable task) {
+        line.add(task);
+        callNextSoon();
+    }
+
+    public void leaveLine(Runnable task) {
+        line.remove(task);
+    }
+
+    private void callNextSoon() {
+        if (!line.isEmpty() && !isCallingNext && !isScarce()) {
+            isCallingNext = true;
+            loop.execute(this::callNext);
+        }
+    }
+
+    private void callNext() {
+        if (!line.isEmpty() && !isScarce()) {
+            line.removeFirst().run();
+        }
+        isCallingNext = false;
+        callNextSoon();
     }
 
     /** How large one reply should be just now. It shrinks as memory fills. */

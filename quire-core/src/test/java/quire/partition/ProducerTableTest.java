@@ -1,0 +1,67 @@
+package quire.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import quire.model.Batches;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Entry;
+import quire.model.Payload;
+
+class ProducerTableTest {
+    private final ProducerTable table = new ProducerTable();
+    private final ProducerTable restored = new ProducerTable();
+    private final LinkedHashMap<ProducerKey, ProducerHistory> plain = new LinkedHashMap<>();
+
+    @Test
+    void itAndItsCheckpointsAgreeWithAPlainMapThroughRewritesAndExpiries() {
+        var random = new SplittableRandom(1);
+        for (long position = 0; position < 30_000; position++) {
+            int producers = position / 5000 % 2 == 0 ? 300 : 3;
+            write(new ProducerKey(random.nextInt(3), random.nextInt(producers)), random.nextInt(20) == 0, position);
+            if (random.nextInt(1000) == 0) {
+                keepOnly(random.nextInt(500));
+            }
+            if (random.nextInt(400) == 0) {
+                ByteWriter changes = new ByteWriter();
+                table.writeChanges(changes);
+                restored.readChanges(new ByteReader(changes.toArray()));
+                assertMatchesThePlainMap(table);
+                assertMatchesThePlainMap(restored);
+            }
+        }
+    }
+
+    private void write(ProducerKey key, boolean inAnotherEpoch, long position) {
+        byte[] bytes = ByteBuffer.allocate(Batches.HEADER_BYTES)
+                .putLong(0, position)
+                .putLong(43, key.producerId())
+                .putShort(51, (short) (inAnotherEpoch ? 1 : 0))
+                .array();
+        var batch = new Payload.Batch(key.partitionId(), bytes);
+        table.record(new Entry(position, 1, position, batch), batch);
+        plain.putLast(key, ProducerHistory.after(plain.get(key), bytes, position, position));
+    }
+
+    private void keepOnly(int count) {
+        table.expireBefore(table.expiryPosition(count, Long.MAX_VALUE));
+        while (plain.size() > count) {
+            ProducerKey oldest = plain.pollFirstEntry().getKey();
+            assertThat(table.get(oldest)).isNull();
+            assertThat(table.mayHaveForgotten(oldest.producerId())).isTrue();
+        }
+    }
+
+    private void assertMatchesThePlainMap(ProducerTable actual) {
+        assertThat(actual.size()).isEqualTo(plain.size());
+        plain.forEach((key, expected) -> assertThat(actual.get(key)).isNotNull().satisfies(history -> {
+            assertThat(history.position()).isEqualTo(expected.position());
+            assertThat(history.epoch()).isEqualTo(expected.epoch());
+            assertThat(history.batches()).isEqualTo(expected.batches());
+        }));
+    }
+}
