@@ -86,7 +86,8 @@ final class BacklogReads {
 
     private synchronized void noteProgress(Consumer consumer, List<CommittedBatch> batches, boolean isOnCredit) {
         CommittedBatch last = batches.getLast();
-        long bytes = last.bytesBefore() + last.bytes().length - batches.getFirst().bytesBefore();
+        long bytes =
+                last.bytesBefore() + last.bytes().length - batches.getFirst().bytesBefore();
         pursuits.advance(consumer.partitionId, consumer.offset, last.endOffset(), isOnCredit ? bytes : 0);
     }
 
@@ -114,7 +115,9 @@ final class BacklogReads {
         synchronized (this) {
             pace.tick(slowestAckNanos, wereReadsHeldBack);
             wereReadsHeldBack = false;
-            earned = unstarted.stream().filter(fetch -> hasEarned(fetch.consumer)).toList();
+            earned = unstarted.stream()
+                    .filter(fetch -> hasEarned(fetch.consumer))
+                    .toList();
             earned.forEach(unstarted::remove);
         }
         slowestAckNanos = -1;

@@ -142,7 +142,7 @@ final class WritePath {
             Appended done = release();
             node.window().onCommit(nowNanos - done.admittedNanos());
             node.telemetry().acknowledged(done.write(), nowNanos);
- node.backlogReads().acknowledged(nowNanos - done.write().arrivedNanos());
+            node.backlogReads().acknowledged(nowNanos - done.write().arrivedNanos());
             done.write()
                     .done()
                     .accept(new AppendResult(

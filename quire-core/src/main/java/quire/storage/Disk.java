@@ -23,6 +23,9 @@ public interface Disk extends AutoCloseable {
     /** Fills the buffer, or as much of it as the file has bytes for. */
     void read(String name, long position, ByteBuffer into) throws IOException;
 
+    /** Says that these bytes are about to be read, and that those around them are of no interest. */
+    default void expectRead(String name, long position, int length) throws IOException {}
+
     void sync(String name) throws IOException;
 
     void syncDirectory() throws IOException;

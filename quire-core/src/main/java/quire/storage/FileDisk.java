@@ -111,6 +111,13 @@ public final class FileDisk implements Disk {
         }
     }
 
+    @Override
+    public void expectRead(String name, long position, int length) throws IOException {
+        try (OpenFiles.Handle file = open.borrow(name)) {
+            file.exactReads.expect(position, length);
+        }
+    }
+
     private static ByteBuffer nextPart(ByteBuffer buffer, int from) {
         int left = buffer.limit() - from;
         return buffer.slice(from, buffer.isDirect() ? left : Math.min(left, MAX_HEAP_TRANSFER_BYTES));

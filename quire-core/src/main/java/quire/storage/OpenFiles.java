@@ -26,19 +26,22 @@ final class OpenFiles {
     /** An open file. Closing it only gives it back. */
     final class Handle implements AutoCloseable {
         final FileChannel channel;
+        final ExactReads exactReads;
         /** Such a file stays open, because a failed write-back might not be reported to a later descriptor. */
         volatile boolean unsynced;
         /** The cache counts as one. */
         private int users = 1;
 
-        private Handle(FileChannel channel) {
-            this.channel = channel;
+        private Handle(Path path) throws IOException {
+            this.channel = FileChannel.open(path, READ, WRITE);
+            this.exactReads = new ExactReads(path);
         }
 
         @Override
         public void close() {
             if (release(this)) {
                 closeQuietly(channel);
+                exactReads.close();
             }
         }
     }
@@ -50,8 +53,11 @@ final class OpenFiles {
         Handle handle = handles.get(name);
         // Interrupting one reader closes the channel for all.
         if (handle == null || !handle.channel.isOpen()) {
+            if (handles.remove(name) instanceof Handle broken) {
+                broken.close();
+            }
             evictIfFull();
-            handle = new Handle(FileChannel.open(directory.resolve(name), READ, WRITE));
+            handle = new Handle(directory.resolve(name));
             handles.put(name, handle);
         }
         handle.users++;

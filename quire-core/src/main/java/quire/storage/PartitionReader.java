@@ -42,7 +42,7 @@ final class PartitionReader {
     PartitionReader(Holdings replica, StoreParts parts) {
         this.replica = replica;
         this.parts = parts;
-        this.records = new RecordReader(parts);
+        this.records = new RecordReader(parts, false);
     }
 
     @Nullable

@@ -12,8 +12,11 @@ final class RecordReader {
     private static final int MAX_READ_BYTES = 256 << 10;
 
     private final StoreParts parts;
+    private final boolean wantsNeighbours;
 
-    RecordReader(StoreParts parts) {
+    /** @param wantsNeighbours whether the records around these will be read soon too, so that reading ahead pays */
+    RecordReader(StoreParts parts, boolean wantsNeighbours) {
+        this.wantsNeighbours = wantsNeighbours;
         this.parts = parts;
     }
 
@@ -65,6 +68,9 @@ final class RecordReader {
     private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole) throws IOException {
         parts.health().readBytes.add(part.remaining());
         try {
+            if (!wantsNeighbours && part.hasRemaining()) {
+                parts.disk().expectRead(file.name(), address - file.address(), part.remaining());
+            }
             parts.disk().read(file.name(), address - file.address(), part);
         } catch (NoSuchFileException gone) {
             return false;

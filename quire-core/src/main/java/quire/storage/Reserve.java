@@ -134,6 +134,11 @@ final class Reserve implements Disk {
     }
 
     @Override
+    public void expectRead(String name, long position, int length) throws IOException {
+        disk.expectRead(name, position, length);
+    }
+
+    @Override
     public void sync(String name) throws IOException {
         disk.sync(name);
     }

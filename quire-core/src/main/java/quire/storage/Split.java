@@ -35,7 +35,7 @@ final class Split {
         this.inputs = inputs;
         this.newFile = newFile;
         this.identity = identity;
-        this.records = new RecordReader(parts);
+        this.records = new RecordReader(parts, true);
         List<Cursor> tables = new ArrayList<>();
         for (FileUsage input : inputs) {
             tables.add(contents.open(input.file).filter(parts.liveness()::isLive));

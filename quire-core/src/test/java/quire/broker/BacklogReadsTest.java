@@ -67,7 +67,10 @@ class BacklogReadsTest {
 
     @Test
     void consumersOfAHotPartitionGainOnItsProducerWhileACrowdWaits() {
-        List<Consumer> crowd = Stream.iterate(1, id -> id + 1).limit(200).map(id -> new Consumer(id, 0)).toList();
+        List<Consumer> crowd = Stream.iterate(1, id -> id + 1)
+                .limit(200)
+                .map(id -> new Consumer(id, 0))
+                .toList();
         List<Consumer> pursuers = List.of(new Consumer(0, 0), new Consumer(0, 10), new Consumer(0, 20));
 
         runFor(1);

@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.fetch;
@@ -16,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -104,17 +104,21 @@ class FetchTest {
         var slowDisk = new CompletableFuture<Boolean>();
         node.broker.readsFromDisk = true;
         node.broker.diskTurn = slowDisk;
-        List<RawClient> crowd = Stream.generate(() -> new RawClient(node.port)).limit(40).toList();
+        List<RawClient> crowd =
+                Stream.generate(() -> new RawClient(node.port)).limit(40).toList();
         crowd.forEach(member -> member.send(fetch(topic, 0)));
         await("some have no memory to read into", () -> node.stats().parkedFetches() > 20);
 
         node.broker.diskTurn = CompletableFuture.completedFuture(true);
         node.broker.urgentReads = true;
-        assertThat(values(consumer.call(fetch(topic, 0), FetchResponseData.class))).containsExactly("old");
+        assertThat(values(consumer.call(fetch(topic, 0), FetchResponseData.class)))
+                .containsExactly("old");
 
         node.broker.urgentReads = false;
         slowDisk.complete(true);
-        assertThat(crowd).allSatisfy(member -> assertThat(values(member.receive(FetchResponseData.class))).containsExactly("old"));
+        assertThat(crowd)
+                .allSatisfy(member -> assertThat(values(member.receive(FetchResponseData.class)))
+                        .containsExactly("old"));
         crowd.forEach(RawClient::close);
     }
 

@@ -85,7 +85,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
         if (broker.damaged) {
             return CompletableFuture.failedFuture(new IllegalStateException("bad checksum"));
         }
-        return broker.diskTurn.thenCompose(_ -> broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, maxBytes)));
+        return broker.diskTurn.thenCompose(
+                _ -> broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, maxBytes)));
     }
 
     @Override

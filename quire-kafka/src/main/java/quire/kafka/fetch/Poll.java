@@ -1,14 +1,15 @@
 package quire.kafka.fetch;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
@@ -25,8 +26,11 @@ final class Poll implements Runnable {
     private static final int HURRIED_WAIT_MILLIS = 5;
     /** Slows a client that we have no memory to serve. */
     private static final int BACKOFF_MILLIS = 50;
-    /** Such a client waits in line for memory. If it were sent away soon, a crowd's retries would swamp the node. */
-    private static final int MAX_STARVED_MILLIS = 1000;
+    /**
+     * How long a fetch waits in line for memory to read into, at random up to twice this. If it were sent away soon, or
+     * with all the rest of a crowd, their retries would swamp the node.
+     */
+    private static final int STARVED_MILLIS = 1000;
 
     /** Ample for a new leader's first commit. */
     private static final int EARLY_MILLIS = 300;
@@ -142,7 +146,7 @@ final class Poll implements Runnable {
         if (placeInLine == null) {
             placeInLine = this::onMemory;
             if (!hurried) {
-                setDeadline(Math.clamp(maxWaitMillis, BACKOFF_MILLIS, MAX_STARVED_MILLIS));
+                setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
             }
         }
         loop.replies().joinLine(placeInLine);

@@ -1,8 +1,9 @@
 package quire.kafka.net;
 
-import java.util.concurrent.Executor;
-import java.util.SequencedSet;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+
 /** Counts the bytes of a loop's replies, from when they are read or built until their sockets take them. */
 public final class ReplyMemory {
     /** A reply this small is sent however little memory is left. */
