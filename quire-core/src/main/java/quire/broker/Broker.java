@@ -1,5 +1,6 @@
 package quire.broker;
 
+import java.util.Map;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,12 @@ public interface Broker {
     /** Null unless this node leads the journal and has committed the start of its epoch. */
     @Nullable
     LedJournal led(int journal);
+
+    /**
+     * The nodes that {@link #cluster} shows as running, but whose connections have just broken. Each future completes,
+     * within a second, when the node has answered or {@link #cluster} shows its journals' new leaders.
+     */
+    Map<Integer, CompletableFuture<Void>> suspects();
 
     /**
      * Appends a batch that the caller has validated, and hands over the array. Calls from one thread keep their order

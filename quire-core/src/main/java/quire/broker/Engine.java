@@ -1,5 +1,6 @@
 package quire.broker;
 
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class Engine implements Broker {
     private final MetadataFeed feed;
     private final AdminCalls admin;
     private final ProducerIds producerIds;
+    private final Suspicions suspicions = new Suspicions();
     private Topology topology = Topology.EMPTY;
     private volatile Standing standing = Standing.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
@@ -64,6 +66,7 @@ public final class Engine implements Broker {
             case ControlMessage.Yield request -> withJournal(request.journal(), journal -> journal.onYield(request));
             case ControlMessage.Knock(boolean answer)
             when !answer -> node.send(from.node(), new ControlMessage.Knock(true));
+            case ControlMessage.Knock _ -> suspicions.onAnswer(from);
             default -> {}
         }
         node.turn().endSoon();
@@ -72,6 +75,13 @@ public final class Engine implements Broker {
     /** Something that only the host could see, such as a message for this node's controller, came from another node. */
     public void heardPeer() {
         node.contact().heardPeer();
+    }
+
+    /** A connection to that incarnation has broken. */
+    public void onBroken(Member peer) {
+        if (suspicions.onBroken(peer, topology)) {
+            node.send(peer.node(), new ControlMessage.Knock(false));
+        }
     }
 
     /** The node with this id belongs to another cluster than this node's disk. */
@@ -123,6 +133,7 @@ public final class Engine implements Broker {
                 node.telemetry().describe(before, topology, host.elapsedNanos());
             }
             reviewStanding();
+            suspicions.onMetadata(topology);
         }
         admin.answerReady();
     }
@@ -130,6 +141,7 @@ public final class Engine implements Broker {
     /** Called every {@link Ticks#MILLIS} milliseconds, without making up for missed calls. */
     public void tick() {
         node.contact().tick();
+        suspicions.tick();
         feed.tick();
         admin.tick();
         producerIds.tick();
@@ -236,6 +248,11 @@ public final class Engine implements Broker {
     @Override
     public @Nullable LedJournal led(int journal) {
         return node.led(journal);
+    }
+
+    @Override
+    public Map<Integer, CompletableFuture<Void>> suspects() {
+        return suspicions.open();
     }
 
     @Override

@@ -86,7 +86,7 @@ public sealed interface ControlMessage extends Message {
     /** Asks a leader to finish what it has begun and then resign in favour of another member. */
     record Yield(int journal, int epoch, int successor) implements ControlMessage {}
 
-    /** Lets a node that hears no controller find out whether it hears anybody. */
+    /** Lets a node find out whether it hears anybody, when it hears no controller, or a peer whose connection broke. */
     record Knock(boolean answer) implements ControlMessage {}
 
     @Override

@@ -49,6 +49,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private final AtomicLong producerIds = new AtomicLong();
     private final List<HeldAppend> heldAppends = new ArrayList<>();
     private boolean holdingAppends;
+    private volatile Map<Integer, CompletableFuture<Void>> suspects = Map.of();
     private volatile Standing standing = Standing.SERVING;
 
     final AtomicLong syncsAsked = new AtomicLong();
@@ -113,6 +114,18 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public void elect(int journal) {
         onEngine(() ->
                 apply(new Change.PutJournal(cluster.topology().journal(journal).withLeader(NODE))));
+    }
+
+    /** Until the caller completes the result. */
+    public CompletableFuture<Void> suspect(int node) {
+        var verdict = new CompletableFuture<Void>();
+        suspects = Map.of(node, verdict);
+        return verdict;
+    }
+
+    @Override
+    public Map<Integer, CompletableFuture<Void>> suspects() {
+        return suspects;
     }
 
     public void setStanding(Standing newStanding) {

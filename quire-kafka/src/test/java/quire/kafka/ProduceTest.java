@@ -1,5 +1,8 @@
 package quire.kafka;
 
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.acknowledgement;
@@ -195,6 +198,35 @@ class ProduceTest {
         node.broker.holdAppends(false);
 
         assertThat(acknowledgement(client).baseOffset()).isZero();
+    }
+
+    @Test
+    void aWriteThatArrivesBeforeTheNewsOfAFailoverWaitsForIt() {
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(0, 2);
+        var verdict = node.broker.suspect(2);
+
+        send(client, ORDERS, 0, batch("early"));
+        await("the write waits", () -> verdict.getNumberOfDependents() > 0);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+        verdict.complete(null);
+
+        assertThat(acknowledgement(client).baseOffset()).isZero();
+    }
+
+    @Test
+    void aProducerThatAsksAboutASuspectLeaderIsToldOfItsSuccessor() {
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(0, 2);
+        var verdict = node.broker.suspect(2);
+
+        client.send(new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(ORDERS))));
+        await("the question waits", () -> verdict.getNumberOfDependents() > 0);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+        verdict.complete(null);
+
+        var partitions = client.receive(MetadataResponseData.class).topics().find(ORDERS).partitions();
+        assertThat(partitions.getFirst().leaderId()).isEqualTo(InMemoryBroker.NODE);
     }
 
     @Test

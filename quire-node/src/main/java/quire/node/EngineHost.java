@@ -150,6 +150,12 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     @Override
+    public void broken(Member peer) {
+        // Later, since a write can find the break in the middle of the engine's work.
+        engineThread.execute(() -> engine.onBroken(peer));
+    }
+
+    @Override
     public void refused(int node) {
         toController(controller -> controller.connectionRefused(node));
     }

@@ -123,6 +123,9 @@ final class Link {
         if (lane == Message.Lane.CONTROL && checksLeft-- > 0 && !dialling) {
             dial();
         }
+        if (peer != null) {
+            links.broken(peer);
+        }
     }
 
     private void discardPending() {

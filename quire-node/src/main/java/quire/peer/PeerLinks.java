@@ -29,6 +29,9 @@ public final class PeerLinks implements Network {
     public interface Receiver {
         void receive(Member from, Message message);
 
+        /** A connection on which that incarnation had greeted this node has closed. */
+        void broken(Member peer);
+
         /** Nothing listens at the node's address. */
         void refused(int node);
 
@@ -159,6 +162,10 @@ public final class PeerLinks implements Network {
 
     void deliver(Member from, Message message) {
         receiver.receive(from, message);
+    }
+
+    void broken(Member peer) {
+        receiver.broken(peer);
     }
 
     void refused(int node) {

@@ -46,6 +46,7 @@ class PeerLinksTest {
 
         two.stop();
 
+        one.await("broken 2");
         one.await("refused 2");
     }
 
@@ -142,6 +143,11 @@ class PeerLinksTest {
         @Override
         public void receive(Member from, Message message) {
             seen.add(from.node() + "/" + from.incarnation() + " " + message);
+        }
+
+        @Override
+        public void broken(Member peer) {
+            seen.add("broken " + peer.node());
         }
 
         @Override

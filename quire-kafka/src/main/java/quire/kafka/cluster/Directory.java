@@ -1,5 +1,7 @@
 package quire.kafka.cluster;
 
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -138,6 +140,34 @@ public final class Directory {
         JournalRow row = topology.journal(topic.journalOf(partition.index()));
         NodeInfo leader = topology.node(row.leader());
         return leader != null && leader.isRunning() ? new LeaderHint(leader, row.epoch()) : null;
+    }
+
+    /**
+     * If one of these journals is led by a suspect, completes once that is settled; otherwise null. A stock client that
+     * is told of a dead leader asks again after 100 ms, then 200, 400 and 800, so a short wait here saves a longer one.
+     *
+     * @param journals not called unless there are suspects
+     */
+    public @Nullable CompletableFuture<Void> verdictOnLeadersOf(Supplier<IntStream> journals) {
+        Map<Integer, CompletableFuture<Void>> suspects = broker.suspects();
+        if (suspects.isEmpty()) {
+            return null;
+        }
+        CompletableFuture<?>[] verdicts = journals.get()
+                .map(journal -> topology().journal(journal).leader())
+                .filter(suspects::containsKey)
+                .distinct()
+                .mapToObj(suspects::get)
+                .toArray(CompletableFuture[]::new);
+        return verdicts.length == 0 ? null : CompletableFuture.allOf(verdicts);
+    }
+
+    /** Empty if there is no such partition. */
+    public IntStream journalOf(PartitionRef partition) {
+        Topic topic = topic(partition.name(), partition.topicId());
+        return topic != null && has(topic, partition.index())
+                ? IntStream.of(topic.journalOf(partition.index()))
+                : IntStream.empty();
     }
 
     /** True once a topic that is missing from the catalog may be called unknown. Soon false if that can't be shown. */

@@ -33,7 +33,7 @@ import quire.model.Topic;
 /**
  * One Produce request: validate, locate, append, answer.
  *
- * <p>Usually the first three happen at once on the loop. When one must wait, for the inspector or for a sync, the
+ * <p>Usually the first three happen at once on the loop. When one must wait, for the inspector, a verdict or a sync, the
  * connection's later requests wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
@@ -153,7 +153,19 @@ final class ProduceCall {
         return true;
     }
 
+    /** A client may have heard from a quicker node that this one has replaced a dead leader. */
     private void locate() {
+        var verdict = directory.verdictOnLeadersOf(
+                () -> writes.stream().flatMapToInt(write -> directory.journalOf(write.partition)));
+        if (verdict == null) {
+            locateNow();
+        } else {
+            holdOthersBack();
+            verdict.thenRunAsync(this::locateNow, exchange.loop());
+        }
+    }
+
+    private void locateNow() {
         if (appendAll(null)) {
             return;
         }

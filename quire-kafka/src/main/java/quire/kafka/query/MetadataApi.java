@@ -1,5 +1,6 @@
 package quire.kafka.query;
 
+import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +99,10 @@ public final class MetadataApi implements Endpoint {
     private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {
         List<MetadataRequestTopic> wanted = request.topics().stream().distinct().toList();
         if (wanted.stream().allMatch(topic -> find(topic) != null)) {
-            return reply(exchange, wanted, true);
+            var verdict = directory.verdictOnLeadersOf(() -> wanted.stream().flatMapToInt(this::journalsOf));
+            return verdict == null
+                    ? reply(exchange, wanted, true)
+                    : verdict.thenComposeAsync(_ -> reply(exchange, wanted, true), exchange.context().executor());
         }
         return directory
                 .sync()
@@ -156,6 +160,11 @@ public final class MetadataApi implements Endpoint {
                 .map(MetadataRequestTopic::name)
                 .filter(directory.caller()::mayName)
                 .toList();
+    }
+
+    private IntStream journalsOf(MetadataRequestTopic wanted) {
+        Topic topic = find(wanted);
+        return topic == null ? IntStream.empty() : IntStream.range(0, topic.partitionCount()).map(topic::journalOf);
     }
 
     private @Nullable Topic find(MetadataRequestTopic wanted) {
