@@ -64,6 +64,7 @@ final class Suspicions {
 
     private void publish() {
         published = byNode.values().stream()
-                .collect(Collectors.toUnmodifiableMap(suspicion -> suspicion.member().node(), Suspicion::settled));
+                .collect(Collectors.toUnmodifiableMap(
+                        suspicion -> suspicion.member().node(), Suspicion::settled));
     }
 }

@@ -1,8 +1,5 @@
 package quire.kafka;
 
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.PRODUCE_BY_NAME;
 import static quire.kafka.Requests.acknowledgement;
@@ -27,6 +24,9 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -225,7 +225,8 @@ class ProduceTest {
         node.broker.setLeader(0, InMemoryBroker.NODE);
         verdict.complete(null);
 
-        var partitions = client.receive(MetadataResponseData.class).topics().find(ORDERS).partitions();
+        var partitions =
+                client.receive(MetadataResponseData.class).topics().find(ORDERS).partitions();
         assertThat(partitions.getFirst().leaderId()).isEqualTo(InMemoryBroker.NODE);
     }
 

@@ -80,7 +80,8 @@ class PeerLinksTest {
         ByteBuffer later =
                 ByteBuffer.wrap(out.toArray()).putInt(4, Greeting.VERSION + 2).putInt(8, Greeting.VERSION + 1);
 
-        assertThatThrownBy(() -> Greeting.read(new ByteReader(later))).hasMessageContaining("versions 2 to 3");
+        assertThatThrownBy(() -> Greeting.read(new ByteReader(later)))
+                .hasMessageContaining("versions %d to %d", Greeting.VERSION + 1, Greeting.VERSION + 2);
     }
 
     @Test

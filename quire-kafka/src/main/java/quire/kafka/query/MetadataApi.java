@@ -1,11 +1,11 @@
 package quire.kafka.query;
 
-import java.util.stream.IntStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -102,7 +102,9 @@ public final class MetadataApi implements Endpoint {
             var verdict = directory.verdictOnLeadersOf(() -> wanted.stream().flatMapToInt(this::journalsOf));
             return verdict == null
                     ? reply(exchange, wanted, true)
-                    : verdict.thenComposeAsync(_ -> reply(exchange, wanted, true), exchange.context().executor());
+                    : verdict.thenComposeAsync(
+                            _ -> reply(exchange, wanted, true),
+                            exchange.context().executor());
         }
         return directory
                 .sync()
@@ -164,7 +166,9 @@ public final class MetadataApi implements Endpoint {
 
     private IntStream journalsOf(MetadataRequestTopic wanted) {
         Topic topic = find(wanted);
-        return topic == null ? IntStream.empty() : IntStream.range(0, topic.partitionCount()).map(topic::journalOf);
+        return topic == null
+                ? IntStream.empty()
+                : IntStream.range(0, topic.partitionCount()).map(topic::journalOf);
     }
 
     private @Nullable Topic find(MetadataRequestTopic wanted) {

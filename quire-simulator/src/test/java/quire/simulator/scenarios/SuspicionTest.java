@@ -13,7 +13,11 @@ class SuspicionTest extends OneJournalStory {
         a.kill();
 
         var leader = breakConnectionToA()
-                .thenApply(_ -> b.broker().cluster().topology().journal(orders.journal()).leader());
+                .thenApply(_ -> b.broker()
+                        .cluster()
+                        .topology()
+                        .journal(orders.journal())
+                        .leader());
 
         assertThat(cluster.await(leader)).isIn(b.id(), c.id());
         assertThat(b.broker().suspects()).isEmpty();
