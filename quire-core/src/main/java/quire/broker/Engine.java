@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.controller.ControlMessage;
+import quire.controller.NodeReport;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ClusterState;
@@ -37,6 +38,7 @@ public final class Engine implements Broker {
     private volatile Standing standing = Standing.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
     private boolean stopping;
+    private int relief;
 
     public Engine(EngineConfig config, Host host, Store store) {
         this.node = new NodeContext(config, host, store);
@@ -103,18 +105,27 @@ public final class Engine implements Broker {
         if (node.contact().onPing(from, ping.term())) {
             admin.onNewController();
         }
+        if (ping.relief() != ControlMessage.Ping.RELIEF_UNKNOWN) {
+            relief = ping.relief();
+        }
         sendPong(from);
     }
 
     private void sendPong(int controller) {
-        List<ControlMessage.Load> loads = new ArrayList<>();
+        List<NodeReport.Load> loads = new ArrayList<>();
         for (HostedJournal journal : journals.all()) {
             Leadership leadership = journal.leadership();
-            if (leadership != null && leadership.costPerSecond() > 0) {
-                loads.add(new ControlMessage.Load(journal.id(), leadership.costPerSecond()));
+            if (leadership != null) {
+                loads.add(leadership.load());
             }
         }
-        node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), loads));
+        var report = new NodeReport(
+                loads,
+                node.followerDelays().take(),
+                node.telemetry().takeCommits(),
+                relief,
+                space == Store.Space.ENOUGH);
+        node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), report));
     }
 
     private void onMetadata() {

@@ -10,6 +10,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.controller.NodeReport;
 import quire.model.CommittedBatch;
 import quire.model.Entry;
 import quire.model.JournalRow;
@@ -43,6 +44,7 @@ final class Leadership implements LedJournal {
     private final int epoch;
     private final JournalLeader leader;
     private final WritePath writes;
+    private final FollowerRace race;
     private final long electedNanos;
     private final long quietMillisAtElection;
     private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
@@ -65,6 +67,7 @@ final class Leadership implements LedJournal {
         this.quietMillisAtElection = clock.nowMillis() - journal.lastStampMillis();
         this.leader = new JournalLeader(journal.row(), node.cluster().topology(), replica, clock, node);
         this.writes = new WritePath(leader, journal, node);
+        this.race = new FollowerRace(journal, leader, node);
     }
 
     JournalLeader leader() {
@@ -144,6 +147,7 @@ final class Leadership implements LedJournal {
         release(controlEntries, replica.committedEnd(), Outcome.OK);
         release(confirmations, leader.confirmedRound(), Outcome.OK);
         leader.sendNews();
+        race.observe();
         // Resigning only once all is committed means that no client is left wondering about its batch.
         if (isDrainedForHandover()) {
             leader.resignTo(successor);
@@ -164,6 +168,7 @@ final class Leadership implements LedJournal {
 
     void tick() {
         leader.tick();
+        race.tick();
         handoverTicksLeft = Math.max(0, handoverTicksLeft - 1);
         boolean owesProgress =
                 replica.committedEnd() < replica.end() || !confirmations.isEmpty() || writes.hasWaiting();
@@ -176,8 +181,8 @@ final class Leadership implements LedJournal {
         costAtLastTick = writes.totalCost();
     }
 
-    long costPerSecond() {
-        return (long) costPerSecond;
+    NodeReport.Load load() {
+        return new NodeReport.Load(journal.id(), (long) costPerSecond, replica.retainedBytes());
     }
 
     void end() {

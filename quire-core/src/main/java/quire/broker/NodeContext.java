@@ -21,6 +21,7 @@ final class NodeContext implements Surroundings {
     private final Telemetry telemetry = new Telemetry();
     private final Listeners listeners = new Listeners();
     private final ControllerContact contact = new ControllerContact();
+    private final FollowerDelays followerDelays = new FollowerDelays();
     private final Window window;
     private final CatchUpBudget catchUpBudget;
     private final BacklogReads backlogReads;
@@ -66,6 +67,10 @@ final class NodeContext implements Surroundings {
 
     ControllerContact contact() {
         return contact;
+    }
+
+    FollowerDelays followerDelays() {
+        return followerDelays;
     }
 
     Window window() {

@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.Event;
 import quire.broker.BrokerStatus.TenantLoad;
+import quire.controller.NodeReport.Commits;
 import quire.model.Batches;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -42,6 +43,7 @@ final class Telemetry {
     private final ArrayDeque<Map.Entry<Long, String>> events = new ArrayDeque<>();
     private final Map<String, Long> sampledBytes = new HashMap<>();
     private List<TenantLoad> busiest = List.of();
+    private Commits reported = new Commits(0, 0);
     private long tick;
 
     void acknowledged(Write write, long nowNanos) {
@@ -55,6 +57,13 @@ final class Telemetry {
         long micros = Math.max(0, nowNanos - write.arrivedNanos()) / 1000;
         ackMicros += micros;
         ackLatency[Math.min(ackLatency.length - 1, Long.SIZE - Long.numberOfLeadingZeros(micros))]++;
+    }
+
+    /** Those since the last call. */
+    Commits takeCommits() {
+        Commits before = reported;
+        reported = new Commits(batches, ackMicros);
+        return new Commits(batches - before.batches(), ackMicros - before.micros());
     }
 
     void tookOver(long nanos) {

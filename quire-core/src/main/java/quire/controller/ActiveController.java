@@ -74,8 +74,8 @@ final class ActiveController {
         this.network = network;
         this.thread = thread;
         this.detector = new FailureDetector(config);
-        this.elections = new Elections(detector);
         this.balancing = new Balancing(detector);
+        this.elections = new Elections(detector, balancing);
         this.nameReuse = new NameReuse(state);
     }
 
@@ -103,7 +103,7 @@ final class ActiveController {
         switch (message) {
             case Pong pong -> {
                 detector.answered(node, pong.stopping());
-                balancing.report(node.id(), pong);
+                balancing.report(node.id(), pong.report());
                 nameReuse.nodeHas(node.id(), pong.version());
                 if (adminRequests.holdsAny() && nameReuse.isSafe()) {
                     adminRequests.releaseHeld();
@@ -137,8 +137,9 @@ final class ActiveController {
         detector.tick();
         adminRequests.tick();
         if (tick % PING_TICKS == 0) {
-            Ping ping = new Ping(clusterId, term, state.version());
-            state.topology().nodes().keySet().forEach(node -> network.send(node, ping));
+            for (int node : state.topology().nodes().keySet()) {
+                network.send(node, new Ping(clusterId, term, state.version(), balancing.relief(node)));
+            }
         }
         tick++;
         balanceDue |= tick % BALANCE_TICKS == 0;

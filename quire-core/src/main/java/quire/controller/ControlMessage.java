@@ -30,11 +30,8 @@ public sealed interface ControlMessage extends Message {
      * The answer to a {@link Ping}.
      *
      * @param version of the node's metadata
-     * @param loads only of the journals that the node leads and that are busy
      */
-    record Pong(boolean stopping, long version, List<Load> loads) implements ToController {}
-
-    record Load(int journal, long costPerSecond) {}
+    record Pong(boolean stopping, long version, NodeReport report) implements ToController {}
 
     /** Asks any voter for the metadata after a version. */
     record Pull(long version) implements ToController {}
@@ -58,8 +55,14 @@ public sealed interface ControlMessage extends Message {
      */
     record Offer(long clusterId, long version, boolean registered) implements ControlMessage {}
 
-    /** From the active controller. Liveness takes a round trip, so that a one-way cut counts as a cut. */
-    record Ping(long clusterId, long term, long version) implements ControlMessage {}
+    /**
+     * From the active controller. Liveness takes a round trip, so that a one-way cut counts as a cut.
+     *
+     * @param relief how far this node has been relieved of its share
+     */
+    record Ping(long clusterId, long term, long version, int relief) implements ControlMessage {
+        public static final int RELIEF_UNKNOWN = -1;
+    }
 
     /** One commit, as it happens. */
     record Commit(byte[] changeSet) implements ControlMessage {}
@@ -95,10 +98,7 @@ public sealed interface ControlMessage extends Message {
             case Hello m ->
                 m.address().write(out.int8(FIRST_TAG).int64(m.clusterId()).string(m.rack()));
             case Pong m ->
-                out.int8(FIRST_TAG + 1)
-                        .bool(m.stopping())
-                        .int64(m.version())
-                        .list(m.loads(), (load, o) -> o.int32(load.journal()).int64(load.costPerSecond()));
+                m.report().write(out.int8(FIRST_TAG + 1).bool(m.stopping()).int64(m.version()));
             case Pull m -> out.int8(FIRST_TAG + 2).int64(m.version());
             case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
             case AdminRequest m ->
@@ -106,7 +106,11 @@ public sealed interface ControlMessage extends Message {
             case Offer m ->
                 out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
             case Ping m ->
-                out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()).int64(m.version());
+                out.int8(FIRST_TAG + 6)
+                        .int64(m.clusterId())
+                        .int64(m.term())
+                        .int64(m.version())
+                        .int32(m.relief());
             case Commit m -> out.int8(FIRST_TAG + 7).bytes(m.changeSet());
             case Backlog m ->
                 out.int8(FIRST_TAG + 8).bytes(m.snapshot()).list(m.changeSets(), (set, o) -> o.bytes(set));
@@ -123,12 +127,12 @@ public sealed interface ControlMessage extends Message {
     static ControlMessage read(int tag, ByteReader in) {
         return switch (tag - FIRST_TAG) {
             case 0 -> readHello(in);
-            case 1 -> new Pong(in.bool(), in.int64(), in.list(i -> new Load(i.int32(), i.int64())));
+            case 1 -> new Pong(in.bool(), in.int64(), NodeReport.read(in));
             case 2 -> new Pull(in.int64());
             case 3 -> new AboutJournal(JournalRequest.read(in));
             case 4 -> new AdminRequest(in.int64(), in.int64(), in.list(AdminCommand::read));
             case 5 -> new Offer(in.int64(), in.int64(), in.bool());
-            case 6 -> new Ping(in.int64(), in.int64(), in.int64());
+            case 6 -> new Ping(in.int64(), in.int64(), in.int64(), in.int32());
             case 7 -> new Commit(in.bytes());
             case 8 -> new Backlog(in.bytes(), in.list(ByteReader::bytes));
             case 9 -> new AdminReply(in.int64(), in.int64(), in.list(AdminResult::read));

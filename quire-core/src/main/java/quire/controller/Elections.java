@@ -23,10 +23,12 @@ import quire.model.Topology;
 final class Elections {
     private final FailureDetector detector;
     private final Recovery recovery;
+    private final Balancing balancing;
 
-    Elections(FailureDetector detector) {
+    Elections(FailureDetector detector, Balancing balancing) {
         this.detector = detector;
         this.recovery = new Recovery(detector);
+        this.balancing = balancing;
     }
 
     void handle(Member from, JournalRequest request, Draft draft) {
@@ -66,7 +68,7 @@ final class Elections {
             return;
         }
         boolean preferredWillDo = others.stream().anyMatch(node -> node.id() == resign.successor());
-        JournalRow next = row.withLeader(preferredWillDo ? resign.successor() : best(others, draft));
+        JournalRow next = row.withLeader(preferredWillDo ? resign.successor() : best(row, others, draft));
         if (resign.unfit()) {
             detector.putOnProbation(leader.node());
             if (others.size() >= JournalRow.MIN_COPIES) {
@@ -87,7 +89,7 @@ final class Elections {
             }
             List<NodeInfo> candidates = runningMembers(row, draft.topology());
             if (!candidates.isEmpty()) {
-                draft.put(row.withLeader(best(candidates, draft)));
+                draft.put(row.withLeader(best(row, candidates, draft)));
             } else if (row.hasLeader()) {
                 // Replicas report their logs only in an epoch without a leader, in which the logs can't change.
                 draft.put(row.withLeader(JournalRow.NOBODY));
@@ -125,12 +127,15 @@ final class Elections {
         return topology.inSyncNodes(row).stream().map(topology::node).toList();
     }
 
-    private int best(List<NodeInfo> candidates, Draft draft) {
+    private int best(JournalRow row, List<NodeInfo> candidates, Draft draft) {
         Comparator<NodeInfo> preference = Comparator.comparing((NodeInfo node) -> !detector.isResponsive(node))
                 .thenComparing(node -> !node.takesWork())
                 .thenComparing(detector::isCold)
+                .thenComparingDouble(node -> balancing.burdenWith(row, node.id(), draft.topology()))
+                // Of equals, the one that will have fewer chances at the same leader's other journals.
                 .thenComparingLong(node -> draft.topology().journals().stream()
-                        .filter(row -> row.leader() == node.id())
+                        .filter(other -> other.leader() == row.leader()
+                                && other.replicas().contains(node.id()))
                         .count());
         return Collections.min(candidates, preference).id();
     }

@@ -13,8 +13,8 @@ import quire.model.Ticks;
 /** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
 final class FailureDetector {
     private static final int LAST_CHANCE_TICKS = Ticks.ofMillis(600);
-    private static final int WARM_UP_TICKS = 6 * Ticks.PER_SECOND;
     private static final int STRAGGLER_TICKS = 5 * Ticks.PER_SECOND;
+    private static final int COLD_SECONDS = 6;
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
 
@@ -38,7 +38,7 @@ final class FailureDetector {
     private final long graceTicks;
     private final Map<Integer, Watch> watches = new HashMap<>();
     private final Map<Integer, Probation> probations = new HashMap<>();
-    private final Map<Integer, Long> warmAtTick = new HashMap<>();
+    private final Map<Integer, Long> startTicks = new HashMap<>();
     private long tick;
 
     FailureDetector(ControllerConfig config) {
@@ -106,12 +106,16 @@ final class FailureDetector {
     }
 
     void started(Member member) {
-        warmAtTick.put(member.node(), tick + WARM_UP_TICKS);
+        startTicks.put(member.node(), tick);
     }
 
     /** A new process runs its code interpreted at first, so clients wait longer if it is handed many journals at once. */
     boolean isCold(NodeInfo node) {
-        return tick < warmAtTick.getOrDefault(node.id(), 0L);
+        return startedWithin(node.id(), COLD_SECONDS);
+    }
+
+    boolean startedWithin(int node, int seconds) {
+        return startTicks.get(node) instanceof Long start && tick < start + (long) seconds * Ticks.PER_SECOND;
     }
 
     /** The node has just come back, or has shown itself unfit to lead. */

@@ -1,10 +1,11 @@
 package quire.controller;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quire.controller.ControlMessage.Load;
+import quire.controller.NodeReport.Load;
 import quire.model.JournalRow;
 
 /**
@@ -15,7 +16,7 @@ import quire.model.JournalRow;
  */
 final class JournalWeights {
     /** What an idle journal weighs. It has partitions and consumers, and may be the next to get busy. */
-    private static final double IDLE_WEIGHT = 0.25;
+    private static final double IDLE_WEIGHT = 0.15;
 
     /** Below this cost a second for the average journal, a few small writes, shares would be mostly chance. */
     private static final double LULL_COST = 10_000;
@@ -24,11 +25,15 @@ final class JournalWeights {
 
     private final Map<Integer, List<Load>> reportsByNode = new HashMap<>();
     private double[] costs = new double[0];
+    private final Int2LongOpenHashMap retainedBytes = new Int2LongOpenHashMap();
     private double meanCost;
+    private double totalSquares;
     private int samples;
+    private boolean lull;
 
     void report(int node, List<Load> loads) {
         reportsByNode.put(node, loads);
+        loads.forEach(load -> retainedBytes.put(load.journal(), load.retainedBytes()));
     }
 
     /** Called once a second. A journal whose leader hasn't reported keeps its weight. */
@@ -42,8 +47,11 @@ final class JournalWeights {
             total += loads == null ? 0 : latest[row.id()];
         }
         reportsByNode.clear();
-        if (total > LULL_COST * costs.length) {
+        lull = total <= LULL_COST * costs.length;
+        if (!lull) {
             samples = Math.min(samples + 1, MEMORY_SECONDS);
+            double fading = 1 - 1.0 / samples;
+            totalSquares = totalSquares * fading * fading + Math.pow(total / samples, 2);
             Arrays.setAll(costs, journal -> costs[journal] + (latest[journal] - costs[journal]) / samples);
         }
         meanCost = Arrays.stream(costs).average().orElse(0);
@@ -54,6 +62,24 @@ final class JournalWeights {
                 .filter(load -> load.journal() == row.id())
                 .mapToLong(Load::costPerSecond)
                 .sum();
+    }
+
+    /** 1 if a single second decides the weights, as after a leap in traffic, and a tenth once they are well measured. */
+    double doubt() {
+        return meanCost == 0 ? 0 : Math.sqrt(totalSquares) / (meanCost * costs.length);
+    }
+
+    boolean isLull() {
+        return lull;
+    }
+
+    /** What a new replica would have to copy. */
+    long retainedBytes(JournalRow row) {
+        return retainedBytes.get(row.id());
+    }
+
+    String describe(JournalRow row) {
+        return String.valueOf(Math.round(10 * of(row)) / 10.0);
     }
 
     double of(JournalRow row) {

@@ -2,84 +2,133 @@ package quire.controller;
 
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.controller.Outliers.Band;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
  * Evens out leadership by choosing journals' homes; {@link Homecoming} then makes the handovers. Each one sends hundreds
- * of partitions' clients looking for their leader, so it corrects only what is clearly and lastingly uneven.
+ * of partitions' clients looking for their leader, so it takes a lasting outlier and a clear gain to start a round of
+ * moves. The round also mends what is nearly as bad, which would otherwise start the next.
  */
 final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
+    private static final Band TOLERATED = new Band(0.65, 1.25);
+    private static final Band WANTED = new Band(0.84, 1.16);
     private static final int PATIENCE_SECONDS = 10;
+    private static final double MARGIN_TO_START = 0.15;
+    private static final double MARGIN_TO_GO_ON = 0.12;
 
-    /** For which a journal that has been moved stays put. */
+    /** A lighter journal is moved only for its own clients' sake, off an overloaded node. */
+    private static final double TRIFLE = 0.5;
+
+    private static final double GIANT_SHARES = 0.8;
+
+    /** For which a journal that has been moved stays put, unless its new home proves strained. */
     private static final int REST_SECONDS = 60;
 
-    private record Move(JournalRow row, int to, double gain) {}
+    private record Move(JournalRow row, double weight, int from, int to) {}
 
     private final FailureDetector detector;
     private final JournalWeights weights;
-    private final Outliers outliers = new Outliers(PATIENCE_SECONDS);
+    private final Strain strain;
+    private final Outliers outliers = new Outliers(TOLERATED, WANTED, PATIENCE_SECONDS);
     private final Int2LongOpenHashMap restsUntil = new Int2LongOpenHashMap();
+
+    /** Journals that nearly fill a node, each of which has been taken off a strained one. */
+    private final Set<Integer> movedGiants = new HashSet<>();
+
     private long second;
 
-    LeaderBalancer(FailureDetector detector, JournalWeights weights) {
+    LeaderBalancer(FailureDetector detector, JournalWeights weights, Strain strain) {
         this.detector = detector;
         this.weights = weights;
+        this.strain = strain;
     }
 
-    /** Called once a second while the cluster is calm. */
-    void plan(Draft draft) {
+    /**
+     * Called once a second.
+     *
+     * @param calm if not, it only relieves strained nodes, which may be the very cause
+     */
+    void plan(Draft draft, List<Integer> sharers, boolean calm) {
         second++;
         Spread spread = new Spread(
-                draft.nodes().stream()
-                        .filter(NodeInfo::takesWork)
-                        .map(NodeInfo::id)
-                        .collect(Collectors.toSet()),
+                sharers,
+                strain::shouldLead,
                 draft.journals().stream()
                         .map(row -> new Spread.Piece(row.home(), weights.of(row)))
                         .toList());
+        movedGiants.removeIf(
+                id -> spread.fullSharesOf(weights.of(draft.topology().journal(id))) < GIANT_SHARES / 2);
         if (!outliers.observe(spread)) {
             return;
         }
-        for (var best = bestMove(draft, spread, false); best.isPresent(); best = bestMove(draft, spread, true)) {
-            JournalRow row = best.get().row();
-            int to = best.get().to();
-            LOG.info(
-                    "Node {} is to lead journal {} (weight {}): it leads {}% of its share, and node {} leads {}%",
-                    to,
-                    row.id(),
-                    Math.round(10 * weights.of(row)) / 10.0,
-                    Math.round(100 * spread.on(to)),
-                    row.home(),
-                    Math.round(100 * spread.on(row.home())));
-            spread.move(weights.of(row), row.home(), to);
-            restsUntil.put(row.id(), second + REST_SECONDS);
-            draft.put(row.withHome(to));
+        Predicate<Move> starts = move -> outliers.secondsInNeed(move.from(), move.to(), spread) > 0
+                && spread.margin(move.weight(), move.from(), move.to()) > MARGIN_TO_START + weights.doubt();
+        Predicate<Move> goesOn = move -> outliers.couldUse(move.from(), move.to(), spread)
+                && spread.margin(move.weight(), move.from(), move.to()) > MARGIN_TO_GO_ON;
+        Optional<Move> next = best(draft.topology(), spread, calm, starts);
+        while (next.isPresent()) {
+            make(next.get(), spread, draft);
+            next = best(draft.topology(), spread, calm, goesOn);
         }
     }
 
-    private Optional<Move> bestMove(Draft draft, Spread spread, boolean started) {
-        return draft.journals().stream()
-                .filter(row -> row.leader() == row.home()
-                        && row.leaving() == JournalRow.NOBODY
-                        && second >= restsUntil.get(row.id()))
-                .flatMap(row -> movesOf(row, draft.topology(), spread, started))
-                .max(Comparator.comparingDouble(Move::gain));
+    /** If such a node is late too, the fault is the journal's, and to relieve it further would only pass the journal round. */
+    boolean gaveGiantTo(int node, Topology topology) {
+        return movedGiants.stream().anyMatch(id -> topology.journal(id).home() == node);
     }
 
-    private Stream<Move> movesOf(JournalRow row, Topology topology, Spread spread, boolean started) {
-        double weight = weights.of(row);
-        return topology.inSyncNodes(row).stream()
-                .filter(to -> outliers.justify(weight, row.home(), to, spread, started))
-                .filter(to -> topology.node(to) instanceof NodeInfo node && detector.isTrusted(node))
-                .map(to -> new Move(row, to, spread.gain(weight, row.home(), to)));
+    private Optional<Move> best(Topology topology, Spread spread, boolean calm, Predicate<Move> worthwhile) {
+        return topology.journals().stream()
+                .filter(row -> mayMove(row, calm) && !isKept(row, topology))
+                .flatMap(row -> row.replicas().stream().map(to -> new Move(row, weights.of(row), row.home(), to)))
+                .filter(move -> move.weight() >= TRIFLE || spread.on(move.from()) > TOLERATED.most())
+                .filter(worthwhile)
+                .filter(move -> topology.node(move.to()) instanceof NodeInfo node
+                        && detector.isTrusted(node)
+                        && move.row().inSync().contains(node.member()))
+                .max(Comparator.comparingDouble(move -> spread.gain(move.weight(), move.from(), move.to())));
+    }
+
+    private boolean mayMove(JournalRow row, boolean calm) {
+        return row.leaving() == JournalRow.NOBODY
+                && (strain.isRelieved(row.home())
+                        || (calm && row.leader() == row.home() && second >= restsUntil.get(row.id())));
+    }
+
+    private boolean isKept(JournalRow row, Topology topology) {
+        return strain.keepsHeaviest(row.home())
+                && topology.journals().stream().noneMatch(other -> other.home() == row.home() && isHeavier(other, row));
+    }
+
+    private boolean isHeavier(JournalRow one, JournalRow other) {
+        return weights.of(one) == weights.of(other) ? one.id() < other.id() : weights.of(one) > weights.of(other);
+    }
+
+    private void make(Move move, Spread spread, Draft draft) {
+        LOG.info(
+                "Node {} is to lead journal {} (weight {}): it leads {}% of its share, and node {} leads {}%",
+                move.to(),
+                move.row().id(),
+                weights.describe(move.row()),
+                spread.percentOn(move.to()),
+                move.from(),
+                spread.percentOn(move.from()));
+        if (strain.isRelieved(move.from()) && spread.fullSharesOf(move.weight()) > GIANT_SHARES) {
+            movedGiants.add(move.row().id());
+        }
+        spread.move(move.weight(), move.from(), move.to());
+        restsUntil.put(move.row().id(), second + REST_SECONDS);
+        draft.put(move.row().withHome(move.to()));
     }
 }

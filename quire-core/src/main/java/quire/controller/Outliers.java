@@ -3,24 +3,25 @@ package quire.controller;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 
 /**
- * Says which moves are worth making. It takes a node that has long been far from its share, and a clear gain, to start
- * a round of moves. The round then also mends what is nearly as bad, which chance would otherwise push over the line
- * one node at a time, for ever.
+ * The nodes that are far from their share, and for how long. One that has been found out stays so until it is well
+ * within the limits, or chance would push it over them again.
  */
 final class Outliers {
-    /** In shares: the least and the most that a node may carry, and by how much a move must win. */
-    private record Standard(double least, double most, double margin) {}
+    /** The least and the most that a node may carry, in shares. */
+    record Band(double least, double most) {
+        double excess(double shares) {
+            return Math.max(least - shares, shares - most);
+        }
+    }
 
-    private static final Standard TO_START = new Standard(0.65, 1.25, 0.2);
-    private static final Standard TO_GO_ON = new Standard(0.84, 1.16, 0.12);
-
-    /** A second counts in full only this far over the line. The nearer, the likelier that it is chance. */
-    private static final double FAR = 0.25;
-
+    private final Band tolerated;
+    private final Band wanted;
     private final int patienceSeconds;
     private final Int2DoubleOpenHashMap secondsOut = new Int2DoubleOpenHashMap();
 
-    Outliers(int patienceSeconds) {
+    Outliers(Band tolerated, Band wanted, int patienceSeconds) {
+        this.tolerated = tolerated;
+        this.wanted = wanted;
         this.patienceSeconds = patienceSeconds;
     }
 
@@ -28,24 +29,30 @@ final class Outliers {
     boolean observe(Spread spread) {
         secondsOut.keySet().retainAll(spread.nodes());
         for (int node : spread.nodes()) {
-            double excess = Math.max(TO_START.least() - spread.on(node), spread.on(node) - TO_START.most());
-            if (excess > 0) {
-                secondsOut.put(node, Math.min(secondsOut.get(node) + Math.min(1, excess / FAR), patienceSeconds));
-            } else {
+            double excess = (isOut(node) ? wanted : tolerated).excess(spread.on(node));
+            if (excess <= 0) {
                 secondsOut.remove(node);
+            } else {
+                // The nearer it is to the limit, the likelier that this is chance, and the less there is to gain.
+                secondsOut.addTo(node, Math.min(1, excess / (tolerated.most() - 1)));
             }
         }
         return spread.nodes().stream().anyMatch(this::isOut);
     }
 
-    boolean justify(double weight, int from, int to, Spread spread, boolean started) {
-        Standard standard = started ? TO_GO_ON : TO_START;
-        boolean tooMuch = spread.on(from) > standard.most() && (started || isOut(from));
-        boolean tooLittle = spread.on(to) < standard.least() && (started || isOut(to));
-        return (tooMuch || tooLittle) && spread.margin(weight, from, to) > standard.margin();
+    boolean isOut(int node) {
+        return secondsOut.get(node) >= patienceSeconds;
     }
 
-    private boolean isOut(int node) {
-        return secondsOut.get(node) >= patienceSeconds;
+    /** For how long a move from one node to the other has been called for, or 0 if it isn't. */
+    double secondsInNeed(int from, int to, Spread spread) {
+        return Math.max(
+                isOut(from) && spread.on(from) > wanted.most() ? secondsOut.get(from) : 0,
+                isOut(to) && spread.on(to) < wanted.least() ? secondsOut.get(to) : 0);
+    }
+
+    /** Whether either node is short of what is wanted, though it may be tolerated. */
+    boolean couldUse(int from, int to, Spread spread) {
+        return spread.on(from) > wanted.most() || spread.on(to) < wanted.least();
     }
 }

@@ -19,6 +19,9 @@ final class Placement {
     private final Int2IntOpenHashMap led = new Int2IntOpenHashMap();
     private final Map<List<Integer>, Integer> sharedJournals = new HashMap<>();
 
+    /** By leader and follower. One link carries only so much, so hot journals should seldom meet on one. */
+    private final Map<List<Integer>, Integer> feeds = new HashMap<>();
+
     Placement(Topology topology) {
         this.topology = topology;
         topology.journals().forEach(row -> count(row, 1));
@@ -55,15 +58,29 @@ final class Placement {
     Optional<NodeInfo> bestBeside(List<Integer> others, List<NodeInfo> candidates) {
         return candidates.stream()
                 .filter(node -> !others.contains(node.id()))
-                .min(Comparator.comparingLong((NodeInfo node) -> sharingRack(node, others))
+                .min(Comparator.comparingLong((NodeInfo node) -> sharingRack(node, others, topology))
                         .thenComparingInt(node -> replicasOn(node.id()))
-                        .thenComparingInt(node -> others.stream()
-                                .mapToInt(other -> sharedJournals.getOrDefault(List.of(node.id(), other), 0))
-                                .sum())
+                        .thenComparingInt(node -> overlap(node.id(), others))
                         .thenComparingInt(node -> -led.get(node.id())));
     }
 
-    long sharingRack(NodeInfo node, List<Integer> others) {
+    /** How many journals it shares with the others already. Those in which it follows the first count thrice. */
+    private int overlap(int node, List<Integer> others) {
+        return 2 * feeds.getOrDefault(List.of(others.getFirst(), node), 0)
+                + others.stream()
+                        .mapToInt(other -> sharedJournals.getOrDefault(List.of(node, other), 0))
+                        .sum();
+    }
+
+    /** Whether the target has no replica of the journal, and its taking the source's would not bunch them in a rack. */
+    static boolean mayMove(JournalRow row, NodeInfo source, NodeInfo target, Topology topology) {
+        List<Integer> staying =
+                row.replicas().stream().filter(node -> node != source.id()).toList();
+        return !row.replicas().contains(target.id())
+                && sharingRack(target, staying, topology) <= sharingRack(source, staying, topology);
+    }
+
+    private static long sharingRack(NodeInfo node, List<Integer> others, Topology topology) {
         return node.rack().isEmpty()
                 ? 0
                 : others.stream()
@@ -83,6 +100,7 @@ final class Placement {
         for (int node : row.replicas()) {
             if (node != row.leaving()) {
                 replicas.addTo(node, sign);
+                feeds.merge(List.of(row.home(), node), sign, Integer::sum);
                 row.replicas().forEach(other -> sharedJournals.merge(List.of(node, other), sign, Integer::sum));
             }
         }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -18,6 +20,7 @@ import quire.model.Topology;
  * and lives in the journal's row, so any later controller can finish it.
  */
 final class ReplicaMover {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaMover.class);
     private static final int MOVES_PER_NODE = 4;
 
     private final FailureDetector detector;
@@ -102,12 +105,17 @@ final class ReplicaMover {
                 continue;
             }
             for (NodeInfo source : sources(row, draft.topology(), placement, fewest)) {
-                Optional<NodeInfo> target = target(row, source, trusted, placement)
+                Optional<NodeInfo> target = target(row, source, trusted, placement, draft.topology())
                         .filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
                 if (target.isPresent()) {
-                    List<Integer> replicas = new ArrayList<>(row.replicas());
-                    replicas.add(target.get().id());
-                    JournalRow moving = row.withReplicas(replicas, source.id());
+                    LOG.info(
+                            "Journal {} moves a replica from node {}, which {}, to node {}, which holds {}",
+                            row.id(),
+                            source.id(),
+                            mustLeave(source) ? "is gone or going" : "holds " + placement.replicasOn(source.id()),
+                            target.get().id(),
+                            placement.replicasOn(target.get().id()));
+                    JournalRow moving = row.withMove(source.id(), target.get().id());
                     placement.replace(row, moving);
                     arriving.addTo(target.get().id(), 1);
                     draft.put(moving);
@@ -135,7 +143,8 @@ final class ReplicaMover {
                 .toList();
     }
 
-    private Optional<NodeInfo> target(JournalRow row, NodeInfo source, List<NodeInfo> trusted, Placement placement) {
+    private Optional<NodeInfo> target(
+            JournalRow row, NodeInfo source, List<NodeInfo> trusted, Placement placement, Topology topology) {
         List<Integer> staying =
                 row.replicas().stream().filter(node -> node != source.id()).toList();
         return placement
@@ -146,7 +155,7 @@ final class ReplicaMover {
                                 .toList())
                 .filter(target -> mustLeave(source)
                         || (placement.replicasOn(source.id()) >= placement.replicasOn(target.id()) + 2
-                                && placement.sharingRack(target, staying) <= placement.sharingRack(source, staying)));
+                                && Placement.mayMove(row, source, target, topology)));
     }
 
     private boolean mustLeave(@Nullable NodeInfo node) {

@@ -3,59 +3,76 @@ package quire.controller;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.IntToDoubleFunction;
 
 /** How some weights lie on the nodes, measured in fair shares: a node that carries 1 has just its share. */
 final class Spread {
-    private final Set<Integer> nodes;
+    private final List<Integer> nodes;
+    private final IntToDoubleFunction capacity;
     private final Int2DoubleOpenHashMap carried = new Int2DoubleOpenHashMap();
-    private final double share;
+    private final double fullShare;
 
     /** Something that can't be split. */
     record Piece(int node, double weight) {}
 
-    /** @param nodes those that should share the weight */
-    Spread(Set<Integer> nodes, List<Piece> pieces) {
-        this.nodes = new TreeSet<>(nodes);
+    /**
+     * @param nodes those that should share the weight
+     * @param capacity the part of a full share that each should carry
+     */
+    Spread(List<Integer> nodes, IntToDoubleFunction capacity, List<Piece> pieces) {
+        this.nodes = nodes;
+        this.capacity = capacity;
         pieces.forEach(piece -> carried.addTo(piece.node(), piece.weight()));
-        this.share = fairShare(nodes.size(), pieces);
+        this.fullShare =
+                fullShare(nodes.stream().mapToDouble(capacity::applyAsDouble).sum(), pieces);
     }
 
     /** A piece that is more than a share fills a node by itself, and the other nodes share what is left. */
-    private static double fairShare(int nodes, List<Piece> pieces) {
+    private static double fullShare(double shares, List<Piece> pieces) {
         double weightLeft = pieces.stream().mapToDouble(Piece::weight).sum();
-        int nodesLeft = nodes;
+        double sharesLeft = shares;
         int piecesLeft = pieces.size();
         for (double weight : pieces.stream()
                 .map(Piece::weight)
                 .sorted(Comparator.reverseOrder())
                 .toList()) {
-            if (nodesLeft <= 1 || piecesLeft-- <= 1 || weight <= weightLeft / nodesLeft) {
+            if (sharesLeft < 2 || piecesLeft-- <= 1 || weight <= weightLeft / sharesLeft) {
                 break;
             }
             weightLeft -= weight;
-            nodesLeft--;
+            sharesLeft--;
         }
-        return weightLeft / Math.max(1, nodesLeft);
+        return weightLeft / Math.max(1, sharesLeft);
     }
 
-    Set<Integer> nodes() {
+    List<Integer> nodes() {
         return nodes;
     }
 
     double on(int node) {
-        return carried.get(node) / share;
+        return sharesOf(carried.get(node), node);
     }
 
-    /** By how much the receiver would still carry less than the giver does now. */
+    long percentOn(int node) {
+        return Math.round(100 * on(node));
+    }
+
+    double fullSharesOf(double weight) {
+        return weight / fullShare;
+    }
+
+    double sharesOf(double weight, int node) {
+        return fullSharesOf(weight) / capacity.applyAsDouble(node);
+    }
+
+    /** By how much the receiver would still carry less than the giver does now. Such moves can't go in circles. */
     double margin(double weight, int from, int to) {
-        return on(from) - on(to) - weight / share;
+        return on(from) - on(to) - sharesOf(weight, to);
     }
 
-    /** How much evener a move would make things. It is the fall in a sum of squares, so moves can't go in circles. */
+    /** For ranking moves: the fall in the sum of squares. */
     double gain(double weight, int from, int to) {
-        return weight / share * margin(weight, from, to);
+        return weight * (on(from) - sharesOf(weight / 2, from) - on(to) - sharesOf(weight / 2, to));
     }
 
     void move(double weight, int from, int to) {

@@ -2,6 +2,7 @@ package quire.model;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,11 @@ public record JournalRow(
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
         return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch);
+    }
+
+    /** Adds a replica that is to take over from another. */
+    public JournalRow withMove(int from, int to) {
+        return withReplicas(Stream.concat(replicas.stream(), Stream.of(to)).toList(), from);
     }
 
     public JournalRow withHome(int replica) {

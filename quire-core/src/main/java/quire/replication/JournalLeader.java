@@ -151,6 +151,10 @@ public final class JournalLeader {
                 .toList();
     }
 
+    public boolean hasFlushed(int follower, long end) {
+        return feeds.get(follower) instanceof FollowerFeed feed && feed.progress.flushedEnd >= end;
+    }
+
     public long lagEntries() {
         return feeds.values().stream()
                 .mapToLong(feed -> log.end() - feed.progress.flushedEnd)

@@ -65,6 +65,9 @@ public interface Replica extends JournalLog {
     /** The partition's start, with any early trim. Any thread may call it. */
     long startOffset(long partitionId);
 
+    /** The size of all its partitions' batches. */
+    long retainedBytes();
+
     /** No {@link #install} will follow for the copies stored so far. */
     void abandonCopies();
 

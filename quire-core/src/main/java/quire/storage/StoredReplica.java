@@ -162,6 +162,11 @@ final class StoredReplica implements Replica {
     }
 
     @Override
+    public long retainedBytes() {
+        return holdings.retainedBytes();
+    }
+
+    @Override
     public long startOffset(long partitionId) {
         return holdings.startOffset(partitionId);
     }

@@ -2,44 +2,181 @@ package quire.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quire.controller.ControlMessage.Yield;
+import quire.model.JournalRow;
 
 class BalancingTest {
     record Skew(double zipf, long seed) {
         ModelCluster settledCluster() {
             ModelCluster cluster = new ModelCluster(30, zipf, seed);
+            cluster.utilisation = 0.2;
             cluster.run(600);
-            cluster.handovers.clear();
+            cluster.forgetMoves();
             return cluster;
         }
     }
 
     static Stream<Skew> skews() {
-        return Stream.of(0.5, 0.75, 1.0)
-                .flatMap(zipf -> IntStream.rangeClosed(1, 2).mapToObj(seed -> new Skew(zipf, seed)));
+        return Stream.of(new Skew(0.5, 1), new Skew(0.75, 2), new Skew(1, 3));
     }
 
     @ParameterizedTest
     @MethodSource("skews")
-    void leadershipEvensOutInFewMovesAndThenKeepsStill(Skew skew) {
+    void loadEvensOutInFewMovesAndThenKeepsStill(Skew skew) {
         ModelCluster cluster = new ModelCluster(30, skew.zipf(), skew.seed());
+        cluster.utilisation = 0.2;
+
+        cluster.run(300);
+
+        assertEven(cluster);
+        assertThat(cluster.handovers).hasSizeLessThan(80);
+        assertThat(cluster.replicaMoves).hasSizeLessThan(60);
+        cluster.forgetMoves();
+        cluster.run(900);
+        assertStill(cluster);
+    }
+
+    /** Wherever a limit is put, chance now and then takes a node over it that was just within. */
+    private static void assertStill(ModelCluster cluster) {
+        assertThat(cluster.handovers.size() + cluster.replicaMoves.size()).isLessThan(10);
+    }
+
+    /** A node may be left with two heavy journals, if either would overload the only nodes that could take it. */
+    private static void assertEven(ModelCluster cluster) {
+        assertThat(cluster.overNodes(cluster::led).getMax()).isLessThan(Math.max(1.5, 1.05 * cluster.hottest()));
+        assertThat(cluster.overNodes(cluster::held).getMax()).isLessThan(Math.max(1.3, 0.65 * cluster.hottest()));
+        assertThat(cluster.overNodes(cluster::replicas).getMax()).isEqualTo(30);
+        assertThat(cluster.journals())
+                .allMatch(row -> row.replicas().stream()
+                                .map(node -> cluster.node(node).rack())
+                                .distinct()
+                                .count()
+                        == 3);
+    }
+
+    @ParameterizedTest
+    @MethodSource("skews")
+    void aClusterThatGrowsTenfoldEndsEven(Skew skew) {
+        ModelCluster cluster = new ModelCluster(3, skew.zipf(), skew.seed());
+        cluster.utilisation = 0.2;
+        cluster.traffic = 1e7;
+        cluster.run(30);
+
+        cluster.addNodes(27);
+        cluster.run(300);
+
+        assertEven(cluster);
+        assertThat(cluster.replicaMoves).as("810 are unavoidable").hasSizeLessThan(880);
+    }
+
+    @Test
+    void theMoreThereIsToCopyTheLongerASwapWaits() {
+        ModelCluster cluster = new ModelCluster(30, 0.5, 1);
+        cluster.retentionSeconds = 10_000;
+        cluster.run(5);
+        long movingToEvenCounts = moving(cluster);
+
+        cluster.run(200);
+        assertThat(moving(cluster)).isLessThanOrEqualTo(movingToEvenCounts);
+
+        cluster.run(1500);
+        assertThat(cluster.replicaMoves).hasSizeGreaterThan((int) movingToEvenCounts);
+    }
+
+    private static long moving(ModelCluster cluster) {
+        return cluster.replicaMoves.size()
+                + cluster.journals().stream()
+                        .filter(row -> row.leaving() != JournalRow.NOBODY)
+                        .count();
+    }
+
+    @Test
+    void stragglersShedLeadershipAndOnlyTheWorstShedsReplicasToo() {
+        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
+        cluster.utilisation = 0.55;
+        cluster.speeds.putAll(Map.of(1, 0.2, 7, 0.5, 13, 0.5, 19, 0.5, 25, 0.5));
+
+        cluster.run(45);
+        assertThat(cluster.led(1)).isLessThan(0.6);
+        assertThat(cluster.replicaMoves).isEmpty();
+
+        cluster.run(135);
+        assertThat(cluster.overNodes(cluster::busy).getMax()).isLessThan(0.85);
+        assertThat(cluster.held(1)).isLessThan(0.8);
+        assertThat(cluster.held(7)).isGreaterThan(0.85);
+
+        cluster.forgetMoves();
+        cluster.replaceController();
+        cluster.run(500);
+        assertThat(cluster.handovers.size() + cluster.replicaMoves.size()).isLessThan(5);
+    }
+
+    @Test
+    void aHotJournalWhoseLeaderCommitsLateGetsThatNodeToItself() {
+        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
+        JournalRow hottest =
+                Collections.max(cluster.journals(), Comparator.comparing(row -> cluster.shareOf(row.id())));
+
+        cluster.crowded.add(hottest.leader());
+        cluster.run(40);
+
+        assertThat(cluster.journals())
+                .filteredOn(row -> row.leader() == hottest.leader())
+                .map(JournalRow::id)
+                .containsExactly(hottest.id());
+        cluster.forgetMoves();
+        cluster.run(500);
+        assertThat(cluster.handovers).noneMatch(handover -> handover.successor() == hottest.leader());
+    }
+
+    @Test
+    void aStragglerThatRecoversGetsItsShareBack() {
+        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
+        cluster.utilisation = 0.55;
+        cluster.speeds.put(1, 0.5);
+        cluster.run(120);
+        assertThat(cluster.led(1)).isLessThan(0.6);
+
+        cluster.speeds.clear();
+        cluster.run(1400);
+
+        assertThat(cluster.led(1)).isGreaterThan(0.7);
+    }
+
+    @Test
+    void aClusterThatIsSaturatedThroughoutMovesNothing() {
+        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
+
+        cluster.utilisation = 2;
         cluster.run(600);
-        int moves = cluster.handovers.size();
+
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.replicaMoves).isEmpty();
+    }
+
+    @Test
+    void aJournalTooHeavyForAnyNodeIsNotPassedRound() {
+        ModelCluster cluster = new Skew(1, 1).settledCluster();
+
+        cluster.utilisation = 0.5;
         cluster.run(1200);
 
-        assertThat(cluster.overNodes(cluster::led).getMax()).isLessThan(Math.max(1.4, 1.15 * cluster.hottest()));
-        assertThat(moves).isLessThan(60);
-        assertThat(cluster.handovers).hasSize(moves);
+        assertThat(cluster.handovers)
+                .filteredOn(handover -> 30 * cluster.shareOf(handover.journal()) == cluster.hottest())
+                .hasSizeLessThanOrEqualTo(1);
     }
 
     @ParameterizedTest
     @MethodSource("skews")
-    void trafficThatRisesAndStopsAsAWholeMovesNothing(Skew skew) {
+    void trafficThatRisesAndStopsAsAWholeStartsNoNewBalancing(Skew skew) {
         ModelCluster cluster = skew.settledCluster();
 
         for (double traffic : List.of(0.0, 1e7, 0.0, 1e8, 3e8, 3e9, 0.0)) {
@@ -47,7 +184,7 @@ class BalancingTest {
             cluster.run(40);
         }
 
-        assertThat(cluster.handovers).isEmpty();
+        assertStill(cluster);
     }
 
     @ParameterizedTest
@@ -70,7 +207,7 @@ class BalancingTest {
                     .map(cluster::shareOf)
                     .toList();
             assertThat(shares.getFirst()).isLessThanOrEqualTo(shares.getLast());
-            cluster.handovers.clear();
+            cluster.forgetMoves();
         }
     }
 

@@ -3,15 +3,20 @@ package quire.controller;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import quire.controller.ControlMessage.Load;
-import quire.controller.ControlMessage.Pong;
 import quire.controller.ControlMessage.Yield;
+import quire.controller.NodeReport.Commits;
+import quire.controller.NodeReport.Delay;
+import quire.controller.NodeReport.Load;
 import quire.model.Address;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -23,33 +28,51 @@ import quire.model.Topology;
 
 /** The controller's balancing, a second at a time, over 300 journals whose nodes are only arithmetic. */
 final class ModelCluster {
-    static final int JOURNALS = 300;
+    private static final int JOURNALS = 300;
     private static final int HOT_PARTITIONS = 300;
     private static final double QUIET_SHARE = 0.06;
     private static final double NOISE = 0.3;
+    private static final double COPIED_BYTES_PER_SECOND = 100e6;
 
     /** The leaders that stepped aside, in order. */
     final List<Yield> handovers = new ArrayList<>();
 
+    /** A journal for each replica that was copied. */
+    final List<Integer> replicaMoves = new ArrayList<>();
+
+    /** Of the nodes that are slower than the rest. */
+    final Map<Integer, Double> speeds = new HashMap<>();
+
+    /** Nodes whose commits are slow while they lead more than the hottest journal's worth. */
+    final Set<Integer> crowded = new HashSet<>();
+
     /** What all the journals' writes cost a second. */
     double traffic = 1.5e9;
 
+    double retentionSeconds = 10;
+
+    /** How busy an average node is. */
+    double utilisation = 0.5;
+
+    private final int racks;
     private final Random random;
     private final double[] shares = new double[JOURNALS];
+    private final Map<Integer, Double> bytesCopied = new HashMap<>();
+    private final Map<Integer, Integer> reliefs = new HashMap<>();
     private final FailureDetector detector = new FailureDetector(new ControllerConfig(0, 1500, 600_000));
-    private final Elections elections = new Elections(detector);
-    private Balancing balancing = new Balancing(detector);
     private final Draft draft = new Draft(new Topology(new TreeMap<>(), List.of()));
+    private Balancing balancing = new Balancing(detector);
 
     ModelCluster(int nodes, double zipf, long seed) {
+        this(nodes, 3, zipf, seed);
+    }
+
+    ModelCluster(int nodes, int racks, double zipf, long seed) {
+        this.racks = racks;
         random = new Random(seed);
         addNodes(nodes);
         Placement placement = new Placement(draft.topology());
         IntStream.range(0, JOURNALS).forEach(id -> draft.put(placement.newJournal(id, draft.nodes())));
-        dealHotPartitions(zipf);
-    }
-
-    void dealHotPartitions(double zipf) {
         double sum = IntStream.rangeClosed(1, HOT_PARTITIONS)
                 .mapToDouble(rank -> Math.pow(rank, -zipf))
                 .sum();
@@ -63,7 +86,11 @@ final class ModelCluster {
         for (int i = 0; i < count; i++) {
             int id = draft.nodes().size();
             draft.put(new NodeInfo(
-                    new Member(id, 1, 1), new Address("node" + id, 9092), "rack" + id % 3, Liveness.LIVE, Duty.NORMAL));
+                    new Member(id, 1, 1),
+                    new Address("node" + id, 9092),
+                    "rack" + id % racks,
+                    Liveness.LIVE,
+                    Duty.NORMAL));
         }
     }
 
@@ -80,12 +107,17 @@ final class ModelCluster {
         balancing = new Balancing(detector);
     }
 
+    void forgetMoves() {
+        handovers.clear();
+        replicaMoves.clear();
+    }
+
     void run(int seconds) {
         for (int second = 0; second < seconds; second++) {
             IntStream.range(0, Ticks.PER_SECOND).forEach(_ -> detector.tick());
-            draft.nodes().stream().filter(NodeInfo::isRunning).forEach(this::report);
-            elections.fillVacancies(draft);
-            draft.journals().forEach(this::reviewInSync);
+            report();
+            new Elections(detector, balancing).fillVacancies(draft);
+            journals().forEach(this::replicate);
             for (Yield request : balancing.plan(draft)) {
                 handovers.add(request);
                 draft.put(draft.topology().journal(request.journal()).withLeader(request.successor()));
@@ -93,23 +125,76 @@ final class ModelCluster {
         }
     }
 
-    private void report(NodeInfo node) {
-        detector.answered(node, false);
-        List<Load> loads = draft.journals().stream()
-                .filter(row -> row.leader() == node.id())
-                .map(row -> new Load(row.id(), (long) (traffic * shares[row.id()] * noise())))
+    private void report() {
+        double[] delays = IntStream.range(0, draft.nodes().size())
+                .mapToDouble(this::delayMicros)
+                .toArray();
+        for (NodeInfo node : draft.nodes().stream().filter(NodeInfo::isRunning).toList()) {
+            List<Load> loads = new ArrayList<>();
+            List<Delay> races = new ArrayList<>();
+            Commits commits = new Commits(0, 0);
+            for (JournalRow row : draft.topology().journals()) {
+                if (row.leader() == node.id()) {
+                    loads.add(new Load(row.id(), (long) (traffic * shares[row.id()] * noise()), retainedBytes(row)));
+                    race(row, delays, races);
+                    commits = commits.plus(commits(row, delays));
+                }
+            }
+            detector.answered(node, false);
+            balancing.report(
+                    node.id(), new NodeReport(loads, races, commits, reliefs.getOrDefault(node.id(), 0), true));
+            reliefs.put(node.id(), balancing.relief(node.id()));
+        }
+    }
+
+    private void race(JournalRow row, double[] delays, List<Delay> races) {
+        List<Integer> followers = row.inSync().stream()
+                .map(Member::node)
+                .filter(id -> id != row.leader())
                 .toList();
-        balancing.report(node.id(), new Pong(false, 0, loads));
+        if (followers.size() == 2 && traffic > 0) {
+            long first = (long) (delays[followers.getFirst()] * random.nextExponential());
+            long last = (long) (delays[followers.getLast()] * random.nextExponential());
+            races.add(new Delay(followers.getFirst(), 1, first, last));
+            races.add(new Delay(followers.getLast(), 1, last, first));
+        }
+    }
+
+    private Commits commits(JournalRow row, double[] delays) {
+        long batches = (long) (traffic / 1e4 * shares[row.id()]);
+        double slowest = row.inSync().stream()
+                .mapToDouble(member -> delays[member.node()])
+                .max()
+                .orElseThrow();
+        double sending = crowded.contains(row.leader()) ? 60_000 * Math.max(0, led(row.leader()) - hottest()) / 0.2 : 0;
+        return new Commits(batches, (long) (batches * (delays[row.leader()] + slowest + sending)));
+    }
+
+    /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows no longer. */
+    private double delayMicros(int node) {
+        return 3000 / Math.max(0.02, 1 - busy(node)) * noise();
+    }
+
+    /** Leading is three fifths of the work. */
+    double busy(int node) {
+        return utilisation * (0.6 * led(node) + 0.4 * held(node)) / speeds.getOrDefault(node, 1.0);
     }
 
     private double noise() {
         return Math.max(0, 1 + NOISE * random.nextGaussian());
     }
 
-    private void reviewInSync(JournalRow row) {
+    private long retainedBytes(JournalRow row) {
+        return (long) (traffic * shares[row.id()] * retentionSeconds);
+    }
+
+    private void replicate(JournalRow row) {
+        int copying = row.leaving() != JournalRow.NOBODY && !copy(row)
+                ? row.replicas().getLast()
+                : JournalRow.NOBODY;
         List<Member> members = row.replicas().stream()
                 .map(this::node)
-                .filter(NodeInfo::isRunning)
+                .filter(node -> node.isRunning() && node.id() != copying)
                 .map(NodeInfo::member)
                 .toList();
         if (!members.equals(row.inSync())) {
@@ -117,7 +202,21 @@ final class ModelCluster {
         }
     }
 
-    private NodeInfo node(int id) {
+    /** Returns whether the new replica has everything. */
+    private boolean copy(JournalRow row) {
+        if (row.memberOn(row.replicas().getLast()) != null) {
+            return true;
+        }
+        if (bytesCopied.merge(row.id(), COPIED_BYTES_PER_SECOND, Double::sum)
+                < retainedBytes(row) + COPIED_BYTES_PER_SECOND) {
+            return false;
+        }
+        bytesCopied.remove(row.id());
+        replicaMoves.add(row.id());
+        return true;
+    }
+
+    NodeInfo node(int id) {
         return Objects.requireNonNull(draft.topology().node(id));
     }
 
@@ -135,14 +234,28 @@ final class ModelCluster {
 
     /** The traffic that a node leads, as a multiple of the mean. */
     double led(int node) {
-        return draft.nodes().size()
-                * journals().stream()
-                        .filter(row -> row.leader() == node)
-                        .mapToDouble(row -> shares[row.id()])
-                        .sum();
+        double share = 0;
+        for (JournalRow row : draft.topology().journals()) {
+            share += row.leader() == node ? shares[row.id()] : 0;
+        }
+        return share * draft.topology().nodes().size();
     }
 
-    /** The same for the hottest journal alone, which no balancing can improve on. */
+    /** The traffic that it holds replicas of, as a multiple of the mean. */
+    double held(int node) {
+        double share = 0;
+        for (JournalRow row : draft.topology().journals()) {
+            share += row.replicas().contains(node) ? shares[row.id()] : 0;
+        }
+        return share * draft.topology().nodes().size() / JournalRow.COPIES;
+    }
+
+    double replicas(int node) {
+        return (double)
+                journals().stream().filter(row -> row.replicas().contains(node)).count();
+    }
+
+    /** What a node would lead with the hottest journal alone, which no balancing can improve on. */
     double hottest() {
         return draft.nodes().size() * Arrays.stream(shares).max().orElseThrow();
     }

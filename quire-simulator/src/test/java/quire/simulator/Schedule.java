@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
+import quire.model.JournalRow;
 import quire.storage.StoreConfig;
 import quire.storage.StoreStats;
 
@@ -56,6 +58,9 @@ final class Schedule {
         blueprint.flushMicros = dice.between(200, 20_000);
         blueprint.windowBytes = (int) dice.between(4 << 10, 128 << 10);
         blueprint.copyReplyBytes = blueprint.windowBytes / 4;
+        if (blueprint.nodes > JournalRow.COPIES && dice.chance(0.08)) {
+            blueprint.journalsPerNode = 2;
+        }
         return blueprint;
     }
 
@@ -66,6 +71,9 @@ final class Schedule {
         }
         Clients clients = new Clients(cluster);
         Nemesis nemesis = new Nemesis(cluster, operator);
+        if (cluster.blueprint.journalsPerNode > 1) {
+            strikeWhileBalancing(nemesis, clients);
+        }
         do {
             nemesis.rage(world.between(3 * World.SECOND, 20 * World.SECOND));
             recover(clients);
@@ -76,6 +84,27 @@ final class Schedule {
         cluster.awaitNone(cluster.inspector::backlog, () -> {});
         fallSilent();
         cluster.inspector.audit();
+    }
+
+    /** Skewed load, and perhaps a straggler, until the controller moves something; then faults, with the move half done. */
+    private void strikeWhileBalancing(Nemesis nemesis, Clients clients) {
+        world.note(() -> "PHASE skewed load");
+        var partitions = cluster.createTopic("skewed", 2 * cluster.nodes().size(), Map.of("retention.ms", "5000"));
+        Skew skew = new Skew(
+                cluster, Stream.generate(() -> world.oneOf(partitions)).limit(6).toList());
+        if (world.chance(0.5)) {
+            world.oneOf(cluster.nodes()).slowDisk(ofMillis(world.between(50, 150)));
+        }
+        boolean replicas = world.chance(0.7);
+        world.runFor(5 * World.SECOND);
+        world.runUntil(
+                () -> cluster.topology().journals().stream()
+                        .anyMatch(row -> replicas ? row.leaving() != JournalRow.NOBODY : row.leader() != row.home()),
+                100 * World.MILLI,
+                60 * World.SECOND);
+        nemesis.rage(world.between(3 * World.SECOND, 10 * World.SECOND));
+        skew.stop();
+        recover(clients);
     }
 
     private void recover(Clients clients) {

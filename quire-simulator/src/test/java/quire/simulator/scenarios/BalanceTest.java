@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import quire.model.NodeInfo;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
+import quire.simulator.Skew;
 
 class BalanceTest {
     private final SimulatedCluster cluster =
@@ -91,6 +93,51 @@ class BalanceTest {
             cluster.runFor(ofSeconds(15));
             assertThat(partitions).map(SimulatedPartition::leader).isEqualTo(leaders);
         }
+    }
+
+    @Test
+    void hotJournalsThatShareANodeAreSpreadOutAndLoseNothing() {
+        List<SimulatedPartition> hot = onePerJournal().stream()
+                .filter(partition -> partition.replicas().contains(last))
+                .toList();
+        var first = hot.stream().map(partition -> partition.fill(3)).toList();
+
+        new Skew(cluster, hot);
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(hot.stream().filter(partition -> partition.replicas().contains(last)))
+                .hasSizeLessThanOrEqualTo(8);
+        assertThat(cluster.nodes()).allMatch(node -> node.replicasHeld() == 12);
+        assertThat(hot).map(partition -> partition.consumeAll().subList(0, 3)).isEqualTo(first);
+    }
+
+    @Test
+    void aStragglerIsRelievedOfLeadershipAndTheNextControllerRemembers() {
+        Skew skew = new Skew(cluster, onePerJournal());
+        last.slowDisk(ofMillis(60));
+
+        cluster.runUntil(() -> last.journalsLed() == 0, ofSeconds(70));
+        skew.stop();
+        cluster.deposeController();
+        cluster.runFor(ofSeconds(40));
+
+        assertThat(last.journalsLed()).isZero();
+    }
+
+    @Test
+    void nodesThatAreAllSlowAreLeftAlone() {
+        cluster.healAndSettle();
+        long version = cluster.metadataVersion();
+
+        new Skew(cluster, onePerJournal());
+        cluster.nodes().forEach(node -> node.slowDisk(ofMillis(60)));
+        cluster.runFor(ofSeconds(50));
+
+        assertThat(cluster.metadataVersion()).isEqualTo(version);
+    }
+
+    private List<SimulatedPartition> onePerJournal() {
+        return partitions.subList(0, cluster.topology().journals().size());
     }
 
     @Test

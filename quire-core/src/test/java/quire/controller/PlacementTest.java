@@ -1,0 +1,25 @@
+package quire.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.JournalRow;
+
+class PlacementTest {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 30})
+    void journalsSeldomShareTheirNodesOrALinkFromLeaderToFollower(int racks) {
+        List<JournalRow> journals = new ModelCluster(30, racks, 0.5, 1).journals();
+
+        var journalsByLink = journals.stream()
+                .flatMap(row -> row.replicas().stream().skip(1).map(follower -> List.of(row.home(), follower)))
+                .collect(Collectors.groupingBy(link -> link, Collectors.counting()));
+        assertThat(journals.stream().map(row -> Set.copyOf(row.replicas())).distinct())
+                .hasSizeGreaterThan(270);
+        assertThat(journalsByLink.values()).allMatch(count -> count <= 3);
+    }
+}
