@@ -70,22 +70,28 @@ final class RehearseCommand implements Callable<Integer> {
         for (int i = 0; i < 2; i++) {
             Store store = LogStore.open(
                     FileDisk.at(data.resolve("store")), StoreConfig.sizedFor(1, 0), threads, new SplittableRandom());
-            for (int journal : store.journals()) {
-                Replica replica = store.replica(journal);
-                for (int trim = 0; trim < 2; trim++) {
-                    replica.commit(replica.end());
-                    var nothing = new Payload.Trims(List.of(new Payload.Trim(0, 0, 0, 0)));
-                    replica.append(new Entry(
-                            replica.end(),
-                            replica.state().epoch(),
-                            replica.state().timeMillis(),
-                            nothing));
-                }
-            }
-            while (!tasks.isEmpty()) {
-                tasks.remove().run();
+            for (long nowMillis = 0; nowMillis <= 10_000; nowMillis += 10_000) {
+                store.tick(nowMillis);
+                runAll(tasks);
+                store.journals().forEach(journal -> trimNothingTwice(store.replica(journal)));
+                runAll(tasks);
             }
             store.close();
+        }
+    }
+
+    /** The first is committed and the second isn't. */
+    private static void trimNothingTwice(Replica replica) {
+        for (int trim = 0; trim < 2; trim++) {
+            replica.commit(replica.end());
+            var nothing = new Payload.Trims(List.of(new Payload.Trim(0, 0, 0, 0)));
+            replica.append(new Entry(replica.end(), replica.state().epoch(), replica.state().timeMillis(), nothing));
+        }
+    }
+
+    private static void runAll(Queue<Runnable> tasks) {
+        while (!tasks.isEmpty()) {
+            tasks.remove().run();
         }
     }
 }

@@ -161,7 +161,7 @@ public final class ProducerTable {
         long[] old = words;
         int needed = currentWords + wordCount;
         if (needed > old.length / 4 * 3 || needed < old.length / 2) {
-            words = new long[needed + currentWords / 2 + LONGEST_ROW];
+            words = new long[needed + needed / 2];
             slots = new int[HashCommon.arraySize(words.length / SHORTEST_ROW + 1, 0.9f)];
         } else {
             Arrays.fill(slots, 0);

@@ -85,11 +85,12 @@ record Checkpoint(
             out.list(earlyTrims, Payload.Trim::write);
         }
 
+        /** @param earlierStates by key; it adds to those lists */
         static ReplicaImage read(ByteReader in, Map<Integer, List<ByteBuffer>> earlierStates) {
             int key = in.int32();
             int journal = in.int32();
-            List<ByteBuffer> states =
-                    new ArrayList<>(in.bool() ? List.of() : earlierStates.getOrDefault(key, List.of()));
+            List<ByteBuffer> earlier = in.bool() ? null : earlierStates.get(key);
+            List<ByteBuffer> states = earlier == null ? new ArrayList<>() : earlier;
             states.addAll(in.list(ByteReader::view));
             return new ReplicaImage(
                     key,

@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.lang.foreign.Arena;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class CheckpointFiles {
 
     CheckpointFiles(Disk disk, StoreConfig config) {
         this.disk = disk;
-        this.smallBytes = config.checkpointBytes() / 4;
+        this.smallBytes = config.checkpointBytes() / 8;
     }
 
     static boolean isCheckpoint(String name) {
@@ -56,8 +57,10 @@ final class CheckpointFiles {
     /**
      * The newest checkpoint that can be read in full from any one file. Usually only one is read: it is for
      * {@link #compareAll} to find out whether a twin of the same length is sound too.
+     *
+     * @param arena its replicas' states last only as long as this
      */
-    static @Nullable Newest readNewest(Disk disk, SortedMap<String, Long> listing) throws IOException {
+    static @Nullable Newest readNewest(Disk disk, SortedMap<String, Long> listing, Arena arena) throws IOException {
         List<String> names = new ArrayList<>();
         for (String name : listing.keySet()) {
             if (isCheckpoint(name)) {
@@ -71,20 +74,19 @@ final class CheckpointFiles {
             if (!names.isEmpty() && names.getLast().regionMatches(0, pair.getFirst(), 0, 16)) {
                 pair.addFirst(names.removeLast());
             }
-            newest = readPair(disk, pair, listing);
+            newest = readPair(disk, pair, listing, arena);
         }
         return newest != null && hasOthers ? newest.in(List.of()) : newest;
     }
 
-    private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing)
-            throws IOException {
-        Newest first = read(disk, pair.getFirst(), listing);
+    private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing, Arena arena) throws IOException {
+        Newest first = read(disk, pair.getFirst(), listing, arena);
         long firstLength = listing.getOrDefault(pair.getFirst(), 0L);
         long secondLength = listing.getOrDefault(pair.getLast(), 0L);
         if (first != null && first.length >= secondLength) {
             return pair.size() == 2 && firstLength == secondLength ? first.in(pair) : first;
         }
-        Newest second = pair.size() == 1 ? null : read(disk, pair.getLast(), listing);
+        Newest second = pair.size() == 1 ? null : read(disk, pair.getLast(), listing, arena);
         return first == null || second != null && second.length > first.length ? second : first;
     }
 
@@ -97,8 +99,8 @@ final class CheckpointFiles {
                 .orElse(0);
     }
 
-    private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing) throws IOException {
-        ByteBuffer frames = disk.read(name, 0, Math.toIntExact(listing.getOrDefault(name, 0L)));
+    private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing, Arena arena) throws IOException {
+        ByteBuffer frames = disk.view(name, Math.toIntExact(listing.getOrDefault(name, 0L)), arena);
         List<ByteBuffer> bodies = new ArrayList<>();
         for (ByteBuffer body = nextFrame(frames); body != null; body = nextFrame(frames)) {
             bodies.add(body);

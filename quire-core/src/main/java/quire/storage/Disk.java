@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.lang.foreign.Arena;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
@@ -39,6 +40,11 @@ public interface Disk extends AutoCloseable {
 
     @Override
     void close();
+
+    /** The start of a file that nobody is changing, without a copy if possible. It lasts as long as the arena. */
+    default ByteBuffer view(String name, int length, Arena arena) throws IOException {
+        return read(name, 0, length);
+    }
 
     /** Up to {@code length} bytes, ready to be read. */
     default ByteBuffer read(String name, long position, int length) throws IOException {

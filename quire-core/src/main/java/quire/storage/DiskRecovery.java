@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.lang.foreign.Arena;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,13 +45,15 @@ final class DiskRecovery {
                 onDisk.put(file.address(), file);
             }
         });
-        newest = CheckpointFiles.readNewest(disk, listing);
+        try (Arena arena = Arena.ofShared()) {
+        newest = CheckpointFiles.readNewest(disk, listing, arena);
         checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
         files = new DataFiles(checkpoint.nextSortedAddress());
         findNamedFiles();
         replay = new Replay(disk, checkpoint, files, helpers);
         replayLog();
         replicas = replay.finish();
+}
         for (ReplicaReplay replica : replicas) {
             disownedRecords |= replica.disownUnapplied(unusedAddress);
         }

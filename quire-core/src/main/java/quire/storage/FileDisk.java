@@ -1,5 +1,7 @@
 package quire.storage;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -115,6 +117,17 @@ public final class FileDisk implements Disk {
     public void expectRead(String name, long position, int length) throws IOException {
         try (OpenFiles.Handle file = open.borrow(name)) {
             file.exactReads.expect(position, length);
+        }
+    }
+
+    @Override
+    public ByteBuffer view(String name, int length, Arena arena) throws IOException {
+        try (OpenFiles.Handle file = open.borrow(name)) {
+            MemorySegment mapped = file.channel.map(FileChannel.MapMode.READ_ONLY, 0, length, arena);
+            mapped.load();
+            return mapped.asByteBuffer();
+        } catch (InternalError pageFault) {
+            throw new IOException(directory.resolve(name) + " can't be read", pageFault);
         }
     }
 

@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.lang.foreign.Arena;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -51,7 +52,7 @@ public class DiskFormatFuzzTest {
         List<byte[]> seeds = new ArrayList<>();
         seeds.add(seed(
                 CHECKPOINT,
-                ByteBuffer.wrap(Objects.requireNonNull(CheckpointFiles.readNewest(sound, sound.list()))
+                ByteBuffer.wrap(Objects.requireNonNull(CheckpointFiles.readNewest(sound, sound.list(), Arena.global()))
                         .checkpoint()
                         .encode())));
         ByteBuffer block = ByteBuffer.allocate(IndexBlock.MAX_BYTES);
