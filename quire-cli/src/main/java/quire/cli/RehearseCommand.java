@@ -60,6 +60,7 @@ final class RehearseCommand implements Callable<Integer> {
             nodes.forEach(node -> stoppers.execute(node::stop));
         }
         recover(layout.data(1));
+        FileDisk.prepareForBacklogs();
         return played ? 0 : CommandFailure.FAILED;
     }
 
@@ -85,7 +86,8 @@ final class RehearseCommand implements Callable<Integer> {
         for (int trim = 0; trim < 2; trim++) {
             replica.commit(replica.end());
             var nothing = new Payload.Trims(List.of(new Payload.Trim(0, 0, 0, 0)));
-            replica.append(new Entry(replica.end(), replica.state().epoch(), replica.state().timeMillis(), nothing));
+            replica.append(new Entry(
+                    replica.end(), replica.state().epoch(), replica.state().timeMillis(), nothing));
         }
     }
 

@@ -1,7 +1,7 @@
 package quire.storage;
 
-import java.lang.foreign.Arena;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -79,7 +79,8 @@ final class CheckpointFiles {
         return newest != null && hasOthers ? newest.in(List.of()) : newest;
     }
 
-    private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing, Arena arena) throws IOException {
+    private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing, Arena arena)
+            throws IOException {
         Newest first = read(disk, pair.getFirst(), listing, arena);
         long firstLength = listing.getOrDefault(pair.getFirst(), 0L);
         long secondLength = listing.getOrDefault(pair.getLast(), 0L);
@@ -99,7 +100,8 @@ final class CheckpointFiles {
                 .orElse(0);
     }
 
-    private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing, Arena arena) throws IOException {
+    private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing, Arena arena)
+            throws IOException {
         ByteBuffer frames = disk.view(name, Math.toIntExact(listing.getOrDefault(name, 0L)), arena);
         List<ByteBuffer> bodies = new ArrayList<>();
         for (ByteBuffer body = nextFrame(frames); body != null; body = nextFrame(frames)) {

@@ -1,7 +1,7 @@
 package quire.storage;
 
-import java.lang.foreign.Arena;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.util.SortedMap;
 

@@ -1,7 +1,7 @@
 package quire.storage;
 
-import java.lang.foreign.Arena;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,14 +46,14 @@ final class DiskRecovery {
             }
         });
         try (Arena arena = Arena.ofShared()) {
-        newest = CheckpointFiles.readNewest(disk, listing, arena);
-        checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
-        files = new DataFiles(checkpoint.nextSortedAddress());
-        findNamedFiles();
-        replay = new Replay(disk, checkpoint, files, helpers);
-        replayLog();
-        replicas = replay.finish();
-}
+            newest = CheckpointFiles.readNewest(disk, listing, arena);
+            checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
+            files = new DataFiles(checkpoint.nextSortedAddress());
+            findNamedFiles();
+            replay = new Replay(disk, checkpoint, files, helpers);
+            replayLog();
+            replicas = replay.finish();
+        }
         for (ReplicaReplay replica : replicas) {
             disownedRecords |= replica.disownUnapplied(unusedAddress);
         }

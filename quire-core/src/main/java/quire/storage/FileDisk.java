@@ -1,12 +1,12 @@
 package quire.storage;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.Arena;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -54,6 +54,13 @@ public final class FileDisk implements Disk {
             throw new IOException(directory + " is in use by another Quire process. Stop that one first.");
         }
         return new FileDisk(absolute, lock);
+    }
+
+    /** Does now the linking that the first {@link #expectRead} would, when a crowd of consumers may be waiting. */
+    public static void prepareForBacklogs() {
+        ExactReads trial = new ExactReads(Path.of("/"));
+        trial.expect(0, 1);
+        trial.close();
     }
 
     private static Path parentOf(Path absolute) {

@@ -1,9 +1,9 @@
 package quire.storage;
 
-import java.lang.foreign.Arena;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

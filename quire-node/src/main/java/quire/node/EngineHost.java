@@ -37,6 +37,9 @@ import quire.storage.StoreThreads;
 final class EngineHost implements Host, PeerLinks.Receiver {
     private static final int READER_THREADS = 4;
 
+    /** With less on disk, no crowd has anything to catch up on. */
+    private static final long BACKLOG_BYTES = 128 << 20;
+
     /** Storing one holds up the engine for about a millisecond. */
     private static final int COPY_REPLY_BYTES = 1 << 20;
 
@@ -55,6 +58,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final PeerLinks links;
     private final Engine engine;
     private volatile @Nullable Voter voter;
+    private boolean isPreparedForBacklogs;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, Fuse fuse) throws IOException {
         this.fuse = fuse;
@@ -110,6 +114,10 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private void review() {
         pace.review();
         StoreStats stats = store.stats();
+        if (!isPreparedForBacklogs && stats.usedBytes() > BACKLOG_BYTES) {
+            isPreparedForBacklogs = true;
+            FileDisk.prepareForBacklogs();
+        }
         idleHeap.review(stats.logBytes() + stats.readBytes() + engine.cluster().version());
     }
 
