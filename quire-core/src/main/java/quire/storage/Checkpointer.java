@@ -26,6 +26,8 @@ final class Checkpointer {
     private static final long INTERVAL_MILLIS = 5_000;
     /** Replaying a record costs about as much as replaying this many bytes. */
     private static final int RECORD_WEIGHT_BYTES = 512;
+    /** In a JVM that has just started it costs far more, so this many call for a checkpoint however small they are. */
+    private static final int MAX_RECORDS = 6000;
 
     /** @param files all if it is whole, or else those that the last checkpoint lacks or may have too short */
     private record Shelf(
@@ -36,7 +38,7 @@ final class Checkpointer {
             Doubts.Level doubts,
             boolean whole) {}
 
-    private record Draft(Shelf shelf, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work) {}
+    private record Draft(Shelf shelf, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work, long records) {}
 
     private final StoreParts parts;
     private final LogWriter log;
@@ -57,6 +59,7 @@ final class Checkpointer {
     private @Nullable Draft awaitingFlush;
     private @Nullable Draft awaitingSpace;
     private long doneWork;
+    private long doneRecords;
     private long cleanAtMillis;
     private long compareAtMillis = Long.MIN_VALUE;
     private long comparedForDoubts;
@@ -74,6 +77,7 @@ final class Checkpointer {
     void goOnFrom(DiskRecovery recovery) {
         parts.files().takeChanges();
         doneWork = work() - recovery.replayedBytes() - recovery.replayedRecords() * RECORD_WEIGHT_BYTES;
+        doneRecords = -recovery.replayedRecords();
         CheckpointFiles.Newest sound = recovery.soundCheckpoints();
         if (sound == null) {
             files.startOver();
@@ -108,6 +112,10 @@ final class Checkpointer {
         return work() - doneWork;
     }
 
+    private boolean isTailLong() {
+        return replayWork() >= parts.config().checkpointBytes() || log.records() - doneRecords >= MAX_RECORDS;
+    }
+
     private long work() {
         return log.endAddress() + log.records() * RECORD_WEIGHT_BYTES;
     }
@@ -128,7 +136,7 @@ final class Checkpointer {
             cleanAtMillis = nowMillis;
         } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
                 || files.isDamaged()
-                || replayWork() >= parts.config().checkpointBytes()
+                || isTailLong()
                 || parts.trash().bytes() >= (isShortOfSpace ? 1 : parts.config().segmentBytes() / 8)) {
             start();
         }
@@ -160,7 +168,7 @@ final class Checkpointer {
                     noteFlush();
                 });
             });
-        } else if (!running && replayWork() >= parts.config().checkpointBytes()) {
+        } else if (!running && isTailLong()) {
             start();
         }
     }
@@ -233,7 +241,7 @@ final class Checkpointer {
                 new ArrayList<>(shelf.runs),
                 images);
         noteSegments(checkpoint.files());
-        return new Draft(shelf, checkpoint, memtables, work());
+        return new Draft(shelf, checkpoint, memtables, work(), log.records());
     }
 
     private Checkpoint.ReplicaImage image(JournalTail tail, boolean wholeCheckpoint) {
@@ -276,6 +284,7 @@ final class Checkpointer {
     private void finish(Draft draft) {
         draft.memtables.forEach(Memtable.Taken::indexed);
         doneWork = draft.work;
+        doneRecords = draft.records;
         running = false;
     }
 }
