@@ -16,6 +16,7 @@ enum FaultKind {
     SHORT_PAUSE(Limit.SINGLE, ProcessFaults::shortPause),
     LONG_PAUSE(Limit.SINGLE, ProcessFaults::longPause),
     MINUTE_PAUSE(Limit.SINGLE, ProcessFaults::minutePause),
+    STRAGGLER(Limit.SINGLE, ProcessFaults::straggle),
     KILL_ALL(Limit.QUORUM_LOST, ProcessFaults::killAll),
     KILL_ALL_ONE_STAYS_DOWN(Limit.QUORUM_LOST, ProcessFaults::killAllOneStaysDown),
 

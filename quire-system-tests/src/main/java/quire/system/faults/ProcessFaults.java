@@ -7,6 +7,7 @@ import quire.system.NodeProcess;
 /** Kills and pauses. */
 final class ProcessFaults {
     private static final Duration SHUTDOWN_LIMIT = Duration.ofSeconds(10);
+    private static final Duration STRAGGLING_LIMIT = Duration.ofSeconds(100);
 
     private ProcessFaults() {}
 
@@ -50,6 +51,36 @@ final class ProcessFaults {
     /** Longer than the one-minute timeouts that libraries tend to have. */
     static void minutePause(Strike strike) {
         pause(strike, () -> Await.sleep(Duration.ofSeconds(65)));
+    }
+
+    /**
+     * The node runs a third of the time, in slices too short to look like a failure, as on an overbooked host. The
+     * controller that relieves it is killed as soon as it begins to swap the node's replicas.
+     */
+    static void straggle(Strike strike) {
+        String swap = "Node " + strike.victim.id() + " swaps its replica";
+        long swapsBefore = timesLogged(strike, swap);
+        long deadline = System.nanoTime() + STRAGGLING_LIMIT.toNanos();
+        while (System.nanoTime() < deadline && timesLogged(strike, swap) == swapsBefore) {
+            for (int slice = 0; slice < 3; slice++) {
+                pause(strike, () -> strike.sleepBetween(100, 140));
+                strike.sleepBetween(40, 60);
+            }
+        }
+        // Only so many nodes are relieved at once, so an earlier straggler may have taken this one's place.
+        if (timesLogged(strike, "Its share is now") == 0) {
+            strike.mishap(strike.victim + " was never relieved");
+        }
+        NodeProcess controller = strike.cluster.controllerLeader();
+        controller.kill();
+        controller.start();
+    }
+
+    private static long timesLogged(Strike strike, String text) {
+        return strike.cluster.nodes().stream()
+                .flatMap(node -> node.log().lines())
+                .filter(line -> line.contains(text))
+                .count();
     }
 
     static void killAll(Strike strike) {
