@@ -1,8 +1,10 @@
 """The events. Each yields the figures of one trial after another, and leaves the cluster whole."""
+import json
 import re
 import signal
 import statistics
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,8 +17,12 @@ def millis_since(moment):
     return round(1000 * (time.monotonic() - moment))
 
 
+def report(survey, node):
+    return next(row for row in survey["nodes"] if row["id"] == node)["report"]
+
+
 def counters(survey, node):
-    return next(row for row in survey["nodes"] if row["id"] == node)["report"]["engine"]["counters"]
+    return report(survey, node)["engine"]["counters"]
 
 
 def held_by(survey, node):
@@ -199,25 +205,34 @@ def rolling_restart(cluster, load):
 
 
 def spread(cluster, label):
-    """The most and least that a node holds, leads and is sent, which takes three seconds to measure."""
+    """The most and least that a node holds, leads, is sent and stores, which takes twenty seconds to measure."""
+    def logged(survey, node):
+        return report(survey, node)["storage"]["logBytes"]
+
+    def percents(values):
+        return [round(100 * each / statistics.mean(values)) for each in values]
+
     before = cluster.survey()
-    time.sleep(3)
+    time.sleep(20)
     after = cluster.survey()
     rows = [row for row in after["nodes"] if row["duty"].upper() == "NORMAL"]
     sent = [counters(after, row["id"])["messages"] - counters(before, row["id"])["messages"] for row in rows]
+    stored = [logged(after, row["id"]) - logged(before, row["id"]) for row in rows]
     shares = {"replicas": [row["holds"] for row in rows], "journals led": [row["leads"] for row in rows],
-              "load, % of the mean": [round(100 * each / statistics.mean(sent)) for each in sent]}
+              "messages led, % of the mean": percents(sent),
+              "bytes logged, % of the mean": percents(stored)}
+    print(label, "by node", json.dumps(shares), file=sys.stderr, flush=True)
     return {f"{label}: {end.__name__} {name}": end(values) for name, values in shares.items() for end in (min, max)}
 
 
 def await_settled(cluster):
-    """Returns the survey, and the moment, after which no journal changed for five seconds."""
+    """Returns the survey, and the moment, after which no journal changed for a minute."""
     def settled():
         nonlocal survey, changed
         latest = cluster.survey()
         if latest["journals"] != survey["journals"] or any(row["leaving"] for row in latest["journals"]):
             survey, changed = latest, time.monotonic()
-        return time.monotonic() - changed > 5
+        return time.monotonic() - changed > 60
 
     survey, changed = cluster.survey(), time.monotonic()
     until("the journals to settle", settled, seconds=900, every=1)
