@@ -23,7 +23,7 @@ final class Balancing {
         this.homecoming = new Homecoming(detector, weights);
         this.leaders = new LeaderBalancer(detector, weights, strain);
         this.replicas = new ReplicaBalancer(detector, weights, strain);
-        this.mover = new ReplicaMover(detector);
+        this.mover = new ReplicaMover(detector, weights);
     }
 
     void report(int node, NodeReport report) {

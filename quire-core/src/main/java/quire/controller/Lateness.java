@@ -5,7 +5,7 @@ final class Lateness {
     static final int LASTING_SECONDS = 15;
 
     /** Added to both sides of the comparison, so that delays too short for clients to mind count for little. */
-    private static final double NEGLIGIBLE_MICROS = 10_000;
+    private static final double NEGLIGIBLE_MICROS = 8_000;
 
     private static final double LATE = 1.75;
     private static final double PROMPT = 1.25;

@@ -65,7 +65,7 @@ final class Placement {
     }
 
     /** How many journals it shares with the others already. Those in which it follows the first count thrice. */
-    private int overlap(int node, List<Integer> others) {
+    int overlap(int node, List<Integer> others) {
         return 2 * feeds.getOrDefault(List.of(others.getFirst(), node), 0)
                 + others.stream()
                         .mapToInt(other -> sharedJournals.getOrDefault(List.of(node, other), 0))
@@ -74,10 +74,14 @@ final class Placement {
 
     /** Whether the target has no replica of the journal, and its taking the source's would not bunch them in a rack. */
     static boolean mayMove(JournalRow row, NodeInfo source, NodeInfo target, Topology topology) {
+        return !row.replicas().contains(target.id()) && bunching(row, source, target, topology) <= 0;
+    }
+
+    /** How many more of the journal's other replicas are in the target's rack than in the source's. */
+    static long bunching(JournalRow row, NodeInfo source, NodeInfo target, Topology topology) {
         List<Integer> staying =
                 row.replicas().stream().filter(node -> node != source.id()).toList();
-        return !row.replicas().contains(target.id())
-                && sharingRack(target, staying, topology) <= sharingRack(source, staying, topology);
+        return sharingRack(target, staying, topology) - sharingRack(source, staying, topology);
     }
 
     private static long sharingRack(NodeInfo node, List<Integer> others, Topology topology) {

@@ -40,6 +40,10 @@ final class ReplicaBalancer {
     private static final double DEAR_BYTES = 1e9;
 
     private static final double HANDOVER_COST = 0.5;
+
+    /** How many times better a swap is if it also gives a journal its third copy back. */
+    private static final double MENDING_WORTH = 10;
+
     private static final int LIGHT_CANDIDATES = 4;
 
     /** Of this many nodes, two are swapping at a time. */
@@ -50,6 +54,7 @@ final class ReplicaBalancer {
     private final FailureDetector detector;
     private final JournalWeights weights;
     private final Strain strain;
+    private final Laggards laggards;
     private final Outliers outliers = new Outliers(TOLERATED, WANTED, PATIENCE_SECONDS);
     private final Map<Integer, Boolean> hasRoom = new HashMap<>();
 
@@ -57,6 +62,7 @@ final class ReplicaBalancer {
         this.detector = detector;
         this.weights = weights;
         this.strain = strain;
+        this.laggards = new Laggards(detector);
     }
 
     void report(int node, NodeReport report) {
@@ -66,15 +72,17 @@ final class ReplicaBalancer {
     /**
      * Called once a second while there is traffic, and begins one swap at most.
      *
-     * @param calm if not, it only relieves strained nodes
+     * @param calm if not, it only relieves strained and swamped nodes
      */
     void plan(Draft draft, List<Integer> sharers, boolean calm) {
         Topology topology = draft.topology();
         Spread spread = new Spread(sharers, strain::shouldHold, pieces(topology));
         Set<Integer> moving = nodesInMoves(topology);
-        if (!outliers.observe(spread) || moving.size() / 2 >= Math.ceilDiv(sharers.size(), NODES_PER_SWAP)) {
+        laggards.observe(topology);
+        if (!outliers.observe(spread)) {
             return;
         }
+        boolean throttled = moving.size() / 2 >= Math.ceilDiv(sharers.size(), NODES_PER_SWAP);
         List<NodeInfo> free = draft.nodes().stream()
                 .filter(node -> detector.isTrusted(node)
                         && !moving.contains(node.id())
@@ -82,13 +90,14 @@ final class ReplicaBalancer {
                 .toList();
         Map<Integer, List<JournalRow>> held = movableByNode(topology);
         List<Swap> swaps = new ArrayList<>();
-        for (NodeInfo from : free) {
-            for (NodeInfo to : free) {
-                if ((calm || strain.shouldHold(from.id()) < 1)
-                        && outliers.secondsInNeed(from.id(), to.id(), spread) > 0
-                        && spread.margin(0, from.id(), to.id()) > leastMargin()) {
-                    addSwaps(from, to, held, topology, spread, swaps);
-                }
+        for (NodeInfo from : draft.nodes()) {
+            boolean inTurn = !throttled && free.contains(from) && (calm || strain.shouldHold(from.id()) < 1);
+            if (inTurn || isSwamped(from.id(), spread, topology)) {
+                free.stream()
+                        .filter(to -> !laggards.include(to.id())
+                                && outliers.secondsInNeed(from.id(), to.id(), spread) > 0
+                                && spread.margin(0, from.id(), to.id()) > leastMargin())
+                        .forEach(to -> addSwaps(from, to, held, topology, spread, swaps));
             }
         }
         swaps.stream().max(Comparator.comparingDouble(Swap::worth)).ifPresent(swap -> begin(swap, spread, draft));
@@ -117,18 +126,32 @@ final class ReplicaBalancer {
         return nodes;
     }
 
-    /** The journals that are in perfect health, lightest first. */
+    /** Its journals are a copy short, so it waits for nothing but its own last swap. */
+    private boolean isSwamped(int node, Spread spread, Topology topology) {
+        return laggards.include(node)
+                && spread.on(node) > WANTED.most()
+                && topology.journals().stream().noneMatch(row -> row.leaving() == node);
+    }
+
+    /** Lightest first. */
     private Map<Integer, List<JournalRow>> movableByNode(Topology topology) {
         Map<Integer, List<JournalRow>> held = new HashMap<>();
         topology.journals().stream()
-                .filter(row -> row.leaving() == JournalRow.NOBODY
-                        && row.leader() == row.home()
-                        && topology.inSyncNodes(row).size() == JournalRow.COPIES)
+                .filter(row -> row.leaving() == JournalRow.NOBODY)
                 .sorted(Comparator.comparingDouble(row -> weights.of(row) + weights.retainedBytes(row) / DEAR_BYTES))
-                .forEach(row -> row.replicas()
+                .forEach(row -> row.replicas().stream()
+                        .filter(node -> isMovable(row, node, topology))
                         .forEach(node -> held.computeIfAbsent(node, _ -> new ArrayList<>())
                                 .add(row)));
         return held;
+    }
+
+    /** The journal must be in perfect health, unless all that ails it is this very replica's lagging. */
+    private boolean isMovable(JournalRow row, int node, Topology topology) {
+        List<Integer> inSync = topology.inSyncNodes(row);
+        return inSync.contains(node)
+                ? inSync.size() == JournalRow.COPIES && row.leader() == row.home()
+                : inSync.size() == JournalRow.COPIES - 1 && laggards.include(node);
     }
 
     private void addSwaps(
@@ -147,13 +170,15 @@ final class ReplicaBalancer {
             for (JournalRow light : lights) {
                 double weight = weights.of(heavy) - weights.of(light);
                 long bytes = weights.retainedBytes(heavy) + weights.retainedBytes(light);
-                if (heavy.home() != from.id()
+                if (heavy.leader() != from.id()
                         && spread.sharesOf(weight, from.id()) >= LEAST_EFFECT
                         && spread.margin(weight, from.id(), to.id()) > leastMargin()
                         && bytes <= affordableBytes
                         && Placement.mayMove(heavy, from, to, topology)) {
                     double cost = 1 + bytes / DEAR_BYTES + (light.home() == to.id() ? HANDOVER_COST : 0);
-                    double worth = spread.gain(weight, from.id(), to.id()) / cost;
+                    double worth = spread.gain(weight, from.id(), to.id())
+                            / cost
+                            * (heavy.memberOn(from.id()) == null ? MENDING_WORTH : 1);
                     swaps.add(new Swap(heavy, light, from.id(), to.id(), worth));
                 }
             }

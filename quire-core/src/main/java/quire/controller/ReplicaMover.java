@@ -2,7 +2,9 @@ package quire.controller;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,7 +15,6 @@ import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
-import quire.model.Topology;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,
@@ -24,9 +25,11 @@ final class ReplicaMover {
     private static final int MOVES_PER_NODE = 4;
 
     private final FailureDetector detector;
+    private final JournalWeights weights;
 
-    ReplicaMover(FailureDetector detector) {
+    ReplicaMover(FailureDetector detector, JournalWeights weights) {
         this.detector = detector;
+        this.weights = weights;
     }
 
     /** Returns the leaders that must step aside before their replicas can go. */
@@ -96,66 +99,71 @@ final class ReplicaMover {
         Placement placement = new Placement(draft.topology());
         List<NodeInfo> trusted =
                 draft.nodes().stream().filter(detector::isTrusted).toList();
-        int fewest = trusted.stream()
-                .mapToInt(node -> placement.replicasOn(node.id()))
-                .min()
-                .orElse(0);
         for (JournalRow row : draft.journals()) {
-            if (row.leaving() != JournalRow.NOBODY || !row.hasLeader()) {
-                continue;
-            }
-            for (NodeInfo source : sources(row, draft.topology(), placement, fewest)) {
-                Optional<NodeInfo> target = target(row, source, trusted, placement, draft.topology())
-                        .filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
-                if (target.isPresent()) {
-                    LOG.info(
-                            "Journal {} moves a replica from node {}, which {}, to node {}, which holds {}",
-                            row.id(),
-                            source.id(),
-                            mustLeave(source) ? "is gone or going" : "holds " + placement.replicasOn(source.id()),
-                            target.get().id(),
-                            placement.replicasOn(target.get().id()));
-                    JournalRow moving = row.withMove(source.id(), target.get().id());
-                    placement.replace(row, moving);
-                    arriving.addTo(target.get().id(), 1);
-                    draft.put(moving);
-                    break;
-                }
+            if (row.leaving() == JournalRow.NOBODY && row.hasLeader()) {
+                evacuate(row, draft, trusted, placement, arriving);
             }
         }
+        evenCounts(draft, trusted, placement, arriving);
     }
 
-    /** The replicas worth moving, most first. Racks may leave the first nowhere to go, and yet allow the second. */
-    private List<NodeInfo> sources(JournalRow row, Topology topology, Placement placement, int fewest) {
-        List<NodeInfo> holders = row.replicas().stream().map(topology::node).toList();
-        if (holders.stream().anyMatch(this::mustLeave)) {
-            // One that is down first, since it leaves the journal a copy short.
-            return holders.stream()
-                    .filter(this::mustLeave)
-                    .sorted(Comparator.comparing(NodeInfo::isRunning))
-                    .toList();
-        }
-        boolean healthy = topology.inSyncNodes(row).size() == JournalRow.COPIES;
-        return holders.stream()
-                .filter(node -> healthy && placement.replicasOn(node.id()) >= fewest + 2)
-                .sorted(Comparator.comparingInt((NodeInfo node) -> -placement.replicasOn(node.id()))
-                        .thenComparing(node -> node.id() == row.home()))
+    private void evacuate(
+            JournalRow row, Draft draft, List<NodeInfo> trusted, Placement placement, Int2IntOpenHashMap arriving) {
+        // One that is down first, since it leaves the journal a copy short.
+        List<NodeInfo> sources = row.replicas().stream()
+                .map(draft.topology()::node)
+                .filter(this::mustLeave)
+                .sorted(Comparator.comparing(NodeInfo::isRunning))
                 .toList();
+        for (NodeInfo source : sources) {
+            List<Integer> staying =
+                    row.replicas().stream().filter(node -> node != source.id()).toList();
+            Optional<NodeInfo> target =
+                    placement.bestBeside(staying, trusted).filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
+            if (target.isPresent()) {
+                start(row, source, target.get(), draft, placement);
+                arriving.addTo(target.get().id(), 1);
+                return;
+            }
+        }
     }
 
-    private Optional<NodeInfo> target(
-            JournalRow row, NodeInfo source, List<NodeInfo> trusted, Placement placement, Topology topology) {
-        List<Integer> staying =
-                row.replicas().stream().filter(node -> node != source.id()).toList();
-        return placement
-                .bestBeside(
-                        staying,
-                        trusted.stream()
-                                .filter(node -> node.id() != source.id())
-                                .toList())
-                .filter(target -> mustLeave(source)
-                        || (placement.replicasOn(source.id()) >= placement.replicasOn(target.id()) + 2
-                                && Placement.mayMove(row, source, target, topology)));
+    private void evenCounts(Draft draft, List<NodeInfo> trusted, Placement placement, Int2IntOpenHashMap arriving) {
+        IntSummaryStatistics counts = trusted.stream()
+                .mapToInt(node -> placement.replicasOn(node.id()))
+                .summaryStatistics();
+        CountBalancer balancer = new CountBalancer(draft.topology(), placement, weights);
+        List<NodeInfo> open = new ArrayList<>(trusted);
+        open.removeIf(node -> placement.replicasOn(node.id()) + 2 > counts.getMax());
+        boolean anyWaiting = false;
+        while (!open.isEmpty()) {
+            NodeInfo target = Collections.min(open, Comparator.comparingInt(node -> placement.replicasOn(node.id())));
+            anyWaiting |= arriving.get(target.id()) >= MOVES_PER_NODE;
+            // What it took beyond its share while an emptier node was busy, it would only have to pass on.
+            boolean mayTake = arriving.get(target.id()) < MOVES_PER_NODE
+                    && !(anyWaiting && placement.replicasOn(target.id()) >= counts.getAverage());
+            Optional<CountBalancer.Move> move = mayTake ? balancer.takeFor(target) : Optional.empty();
+            if (move.isPresent()) {
+                start(move.get().row(), move.get().source(), target, draft, placement);
+                arriving.addTo(target.id(), 1);
+            } else {
+                open.remove(target);
+            }
+        }
+    }
+
+    private void start(JournalRow row, NodeInfo source, NodeInfo target, Draft draft, Placement placement) {
+        LOG.info(
+                "Journal {} (weight {}) moves a replica from node {}, which {}, to node {}, which holds {}",
+                row.id(),
+                weights.describe(row),
+                source.id(),
+                mustLeave(source) ? "is gone or going" : "holds " + placement.replicasOn(source.id()),
+                target.id(),
+                placement.replicasOn(target.id()));
+        JournalRow moving = row.withMove(source.id(), target.id());
+        placement.replace(row, moving);
+        draft.put(moving);
     }
 
     private boolean mustLeave(@Nullable NodeInfo node) {

@@ -78,6 +78,35 @@ class BalancingTest {
     }
 
     @Test
+    void nodesThatJoinTogetherTakeDifferentJournalsAndAFairSampleOfTheLoad() {
+        ModelCluster cluster = new ModelCluster(28, 0.5, 1);
+        cluster.run(3);
+
+        cluster.addNodes(2);
+        cluster.run(18);
+
+        assertThat(cluster.journals())
+                .filteredOn(row -> row.replicas().containsAll(List.of(28, 29)))
+                .hasSizeLessThan(5);
+        assertThat(List.of(28, 29))
+                .allSatisfy(node -> assertThat(cluster.held(node)).isBetween(0.7, 1.2));
+    }
+
+    @Test
+    void aNodeTooLoadedToKeepUpGivesAwayWhatItHasFallenBehindOn() {
+        ModelCluster cluster = new ModelCluster(30, 0.5, 1);
+        cluster.utilisation = 0.1;
+        cluster.heatUp(4);
+        cluster.speeds.put(4, 1.0);
+        cluster.heldAtMost = 1.5;
+        assertThat(cluster.held(4)).isGreaterThan(3);
+
+        cluster.run(100);
+
+        assertThat(cluster.held(4)).isLessThan(1.5);
+    }
+
+    @Test
     void theMoreThereIsToCopyTheLongerASwapWaits() {
         ModelCluster cluster = new ModelCluster(30, 0.5, 1);
         cluster.retentionSeconds = 10_000;

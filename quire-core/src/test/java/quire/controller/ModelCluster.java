@@ -2,6 +2,7 @@ package quire.controller;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,9 @@ final class ModelCluster {
     double traffic = 1.5e9;
 
     double retentionSeconds = 10;
+
+    /** With more, a node that has a speed of its own falls out of its hot journals' in-sync sets. */
+    double heldAtMost = Double.MAX_VALUE;
 
     /** How busy an average node is. */
     double utilisation = 0.5;
@@ -194,11 +198,29 @@ final class ModelCluster {
                 : JournalRow.NOBODY;
         List<Member> members = row.replicas().stream()
                 .map(this::node)
-                .filter(node -> node.isRunning() && node.id() != copying)
+                .filter(node -> node.isRunning() && node.id() != copying && !isSwampedBy(row, node.id()))
                 .map(NodeInfo::member)
                 .toList();
         if (!members.equals(row.inSync())) {
             draft.put(row.withInSync(members));
+        }
+    }
+
+    private boolean isSwampedBy(JournalRow row, int node) {
+        return node != row.leader()
+                && shares[row.id()] > 2.0 / JOURNALS
+                && speeds.containsKey(node)
+                && held(node) > heldAtMost;
+    }
+
+    /** Gives the hottest shares to the journals of one node. */
+    void heatUp(int node) {
+        double[] sorted = Arrays.stream(shares).sorted().toArray();
+        int rank = 0;
+        for (JournalRow row : journals().stream()
+                .sorted(Comparator.comparing(row -> row.replicas().contains(node)))
+                .toList()) {
+            shares[row.id()] = sorted[rank++];
         }
     }
 
