@@ -1,9 +1,9 @@
 package quire.model;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,25 +18,20 @@ public final class PartitionMap<V> {
     private static final Object REMOVED = new Object();
     private static final int MIN_SLOTS = 16;
 
-    private record Table(long[] ids, AtomicReferenceArray<@Nullable Object> values) {
+    private static final class Table {
+        final long[] ids;
+        final @Nullable Object[] values;
+
         Table(int slots) {
-            this(new long[slots], new AtomicReferenceArray<>(slots));
-        }
-
-        /** Ids differ mostly in their high bits, so they are mixed first. */
-        int firstSlot(long id) {
-            return (int) HashCommon.mix(id) & (ids.length - 1);
-        }
-
-        int after(int slot) {
-            return (slot + 1) & (ids.length - 1);
+            ids = new long[slots];
+            values = new Object[slots];
         }
 
         /** The id's slot, or the empty one that it would get. For the writer. */
         int slotOf(long id) {
-            int slot = firstSlot(id);
-            while (ids[slot] != id && values.getPlain(slot) != null) {
-                slot = after(slot);
+            int slot = (int) HashCommon.mix(id) & (ids.length - 1);
+            while (values[slot] != null && ids[slot] != id) {
+                slot = (slot + 1) & (ids.length - 1);
             }
             return slot;
         }
@@ -48,8 +43,11 @@ public final class PartitionMap<V> {
 
     public @Nullable V get(long partitionId) {
         Table now = table;
-        for (int slot = now.firstSlot(partitionId); ; slot = now.after(slot)) {
-            Object held = now.values.get(slot);
+        // Ids differ mostly in their high bits, so they are mixed first.
+        for (int hash = (int) HashCommon.mix(partitionId); ; hash++) {
+            int slot = hash & (now.ids.length - 1);
+            Object held = now.values[slot];
+            VarHandle.acquireFence();
             if (held == null || now.ids[slot] == partitionId) {
                 return valueOf(held);
             }
@@ -70,26 +68,31 @@ public final class PartitionMap<V> {
         return value;
     }
 
-    public void put(long partitionId, V value) {
+    /** Returns the value that it replaced. */
+    public @Nullable V put(long partitionId, V value) {
         if (3L * usedSlots >= 2L * table.ids.length) {
             rebuildFor(size);
         }
         Table now = table;
         int slot = now.slotOf(partitionId);
-        Object held = now.values.getPlain(slot);
+        Object held = now.values[slot];
+        now.ids[slot] = partitionId;
+        VarHandle.releaseFence();
+        now.values[slot] = value;
         if (held == null) {
-            now.ids[slot] = partitionId;
             usedSlots++;
+        } else if (held != REMOVED) {
+            return valueOf(held);
         }
-        size += valueOf(held) == null ? 1 : 0;
-        now.values.setRelease(slot, value);
+        size++;
+        return null;
     }
 
     public void remove(long partitionId) {
         Table now = table;
         int slot = now.slotOf(partitionId);
-        if (valueOf(now.values.getPlain(slot)) != null) {
-            now.values.setRelease(slot, REMOVED);
+        if (valueOf(now.values[slot]) != null) {
+            now.values[slot] = REMOVED;
             if (--size < now.ids.length / 16 && now.ids.length > MIN_SLOTS) {
                 rebuildFor(size);
             }
@@ -107,11 +110,11 @@ public final class PartitionMap<V> {
         Table old = table;
         Table next = new Table(Math.max(MIN_SLOTS, HashCommon.arraySize(count, 0.5f)));
         for (int slot = 0; slot < old.ids.length; slot++) {
-            V value = valueOf(old.values.getPlain(slot));
+            V value = valueOf(old.values[slot]);
             if (value != null) {
                 int to = next.slotOf(old.ids[slot]);
                 next.ids[to] = old.ids[slot];
-                next.values.setPlain(to, value);
+                next.values[to] = value;
             }
         }
         usedSlots = size;
@@ -128,11 +131,12 @@ public final class PartitionMap<V> {
         Table now = table;
         List<V> values = new ArrayList<>(size);
         for (int slot = 0; slot < now.ids.length; slot++) {
-            V value = valueOf(now.values.get(slot));
+            V value = valueOf(now.values[slot]);
             if (value != null) {
                 values.add(value);
             }
         }
+        VarHandle.acquireFence();
         return values;
     }
 }

@@ -102,7 +102,9 @@ public final class JournalState {
     /** Applies an entry that holds a batch of this size, of which only the header need be at hand. */
     public void append(Entry entry, Payload.Batch batch, int sizeBytes) {
         advanceOver(entry);
-        partitionFor(batch.partitionId()).append(batch.bytes(), sizeBytes, entry.timeMillis());
+        partitions
+                .getOrCreate(batch.partitionId(), Partition::new)
+                .append(batch.bytes(), sizeBytes, entry.timeMillis());
         retainedBytes += sizeBytes;
         changedPartitions.add(batch.partitionId());
         if (Batches.producerId(batch.bytes()) >= 0) {
@@ -117,10 +119,6 @@ public final class JournalState {
         position++;
         epoch = entry.epoch();
         timeMillis = entry.timeMillis();
-    }
-
-    private Partition partitionFor(long id) {
-        return partitions.getOrCreate(id, Partition::new);
     }
 
     private void trim(Payload.Trim trim) {
@@ -243,9 +241,8 @@ public final class JournalState {
     }
 
     private void readPartition(long[] words, int at) {
-        Partition partition = partitionFor(words[at]);
-        retainedBytes -= partition.retainedBytes();
-        partition.read(words, at);
-        retainedBytes += partition.retainedBytes();
+        Partition partition = new Partition(words, at);
+        Partition older = partitions.put(words[at], partition);
+        retainedBytes += partition.retainedBytes() - (older == null ? 0 : older.retainedBytes());
     }
 }

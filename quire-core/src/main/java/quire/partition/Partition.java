@@ -99,8 +99,9 @@ public final class Partition {
         words[at + 5] = oldestMillis;
     }
 
-    /** @param at where its id is */
-    void read(long[] words, int at) {
+    /** Reads what {@link #write} wrote. */
+    Partition(long[] words, int at) {
+        id = words[at];
         startOffset = words[at + 1];
         nextOffset = words[at + 2];
         bytesBeforeStart = words[at + 3];

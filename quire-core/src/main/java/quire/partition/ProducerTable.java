@@ -101,7 +101,7 @@ public final class ProducerTable {
         words[end + TIME] = history.timeMillis();
         words[end + SHAPE] = (long) history.epoch() << 32 | length;
         System.arraycopy(history.batches(), 0, words, end + BATCHES, history.batches().length);
-        adoptRow();
+        adoptRow(length);
     }
 
     void expireBefore(long position) {
@@ -132,13 +132,13 @@ public final class ProducerTable {
     }
 
     /** Makes the row that lies at the end its producer's current one. */
-    private void adoptRow() {
+    private void adoptRow(int length) {
         int slot = slotOf(words[end + PARTITION], words[end + PRODUCER]);
         int replaced = slots[slot] - 1;
         slots[slot] = end + 1;
         size++;
-        currentWords += lengthOf(end);
-        end += lengthOf(end);
+        currentWords += length;
+        end += length;
         if (replaced >= 0 && isCurrent(replaced)) {
             retire(replaced);
         }
@@ -174,7 +174,7 @@ public final class ProducerTable {
             int length = (int) old[row + SHAPE];
             if (old[row + POSITION] != OUT_OF_DATE) {
                 System.arraycopy(old, row, words, end, length);
-                adoptRow();
+                adoptRow(length);
                 firstChanged = row < oldFirstChanged ? end : firstChanged;
             }
             row += length;
@@ -209,21 +209,22 @@ public final class ProducerTable {
         int newEnd = end + rows.remaining();
         rows.get(words, end, rows.remaining());
         while (end < newEnd) {
-            checkRow(newEnd);
-            adoptRow();
+            adoptRow(checkedLength(newEnd));
         }
         firstChanged = end;
         expireBefore(in.int64());
         highestExpiredId = in.int64();
     }
 
-    private void checkRow(int limit) {
+    private int checkedLength(int limit) {
         int length = limit - end < SHORTEST_ROW ? 0 : lengthOf(end);
         if (length < SHORTEST_ROW
-                || length > Math.min(LONGEST_ROW, limit - end)
+                || length > LONGEST_ROW
+                || length > limit - end
                 || (length - BATCHES) % 2 != 0
                 || words[end + POSITION] < 0) {
             throw new MalformedException("a producer's row is misshapen");
         }
+        return length;
     }
 }

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
@@ -77,26 +76,39 @@ record Checkpoint(
             return holdings;
         }
 
-        void write(ByteWriter out) {
-            out.int32(key).int32(journal).bool(startsWhole).list(states, (state, o) -> o.bytes(state.array()));
+        /** The part that later checkpoints build on. */
+        void writeStates(ByteWriter out) {
+            out.int32(key).bool(startsWhole).list(states, (state, o) -> o.bytes(state.array()));
+        }
+
+        /** @param states by key */
+        static void readStates(ByteReader in, Map<Integer, List<ByteBuffer>> states) {
+            int key = in.int32();
+            List<ByteBuffer> known = in.bool() ? null : states.get(key);
+            if (known == null) {
+                known = new ArrayList<>();
+                states.put(key, known);
+            }
+            for (int left = in.count(); left > 0; left--) {
+                known.add(in.view());
+            }
+        }
+
+        void writeRest(ByteWriter out) {
+            out.int32(key).int32(journal);
             out.list(uncommitted, (extent, o) -> o.int64(extent.address()).int32(extent.length()));
             out.list(installedTransfers, (transfer, o) -> o.int32(transfer));
             out.list(truncations, Holdings.Truncation::write);
             out.list(earlyTrims, Payload.Trim::write);
         }
 
-        /** @param earlierStates by key; it adds to those lists */
-        static ReplicaImage read(ByteReader in, Map<Integer, List<ByteBuffer>> earlierStates) {
+        static ReplicaImage readRest(ByteReader in, Map<Integer, List<ByteBuffer>> states) {
             int key = in.int32();
-            int journal = in.int32();
-            List<ByteBuffer> earlier = in.bool() ? null : earlierStates.get(key);
-            List<ByteBuffer> states = earlier == null ? new ArrayList<>() : earlier;
-            states.addAll(in.list(ByteReader::view));
             return new ReplicaImage(
                     key,
-                    journal,
+                    in.int32(),
                     true,
-                    states,
+                    states.getOrDefault(key, List.of()),
                     in.list(i -> new JournalTail.Extent(i.int64(), i.int32())),
                     in.list(ByteReader::int32),
                     in.list(Holdings.Truncation::read),
@@ -104,61 +116,55 @@ record Checkpoint(
         }
     }
 
+    /** What later checkpoints build on comes first. A restart reads the rest of only the last. */
     byte[] encode() {
         ByteWriter out = new ByteWriter(4096).bytes(identity.encode());
+        out.list(removedFiles, FileImage::write)
+                .list(files, FileImage::write)
+                .list(replicas, ReplicaImage::writeStates);
         out.int64(sequence)
                 .int64(diskId)
                 .int64(logAddress)
                 .int64(nextSortedAddress)
                 .constant(doubts);
-        out.list(removedFiles, FileImage::write).list(files, FileImage::write);
         out.list(runs, (run, o) -> o.string(run.name()).int64(run.length()));
-        return out.list(replicas, ReplicaImage::write).toArray();
+        return out.list(replicas, ReplicaImage::writeRest).toArray();
     }
 
     /** The last of one file's checkpoints, made whole by those before it. */
     static Checkpoint decodeLast(List<ByteBuffer> encoded) throws IOException {
         Map<Long, FileImage> files = new TreeMap<>();
         Map<Integer, List<ByteBuffer>> states = new HashMap<>();
-        Checkpoint last = null;
-        for (ByteBuffer bytes : encoded) {
-            last = decode(new ByteReader(bytes), states);
-            last.removedFiles.forEach(file -> files.remove(file.address));
-            last.files.forEach(file -> files.put(file.address, file));
-            last.replicas.forEach(replica -> states.put(replica.key, replica.states));
+        for (ByteBuffer earlier : encoded.subList(0, encoded.size() - 1)) {
+            readChanges(new ByteReader(earlier), files, states);
         }
-        Objects.requireNonNull(last);
+        ByteReader in = new ByteReader(encoded.getLast());
         return new Checkpoint(
-                last.identity,
-                last.sequence,
-                last.diskId,
-                last.logAddress,
-                last.nextSortedAddress,
-                last.doubts,
+                readChanges(in, files, states),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.constant(Doubts.Level.values()),
                 List.copyOf(files.values()),
                 List.of(),
-                last.runs,
-                last.replicas);
+                in.list(i -> new Run(i.string(), i.int64())),
+                in.list(i -> ReplicaImage.readRest(i, states)));
     }
 
-    private static Checkpoint decode(ByteReader in, Map<Integer, List<ByteBuffer>> earlierStates) throws IOException {
-        Identity identity = Identity.read(new ByteReader(in.bytes()));
-        long sequence = in.int64();
-        long diskId = in.int64();
-        long logAddress = in.int64();
-        long nextSortedAddress = in.int64();
-        Doubts.Level doubts = in.constant(Doubts.Level.values());
-        List<FileImage> removedFiles = in.list(FileImage::read);
-        return new Checkpoint(
-                identity,
-                sequence,
-                diskId,
-                logAddress,
-                nextSortedAddress,
-                doubts,
-                in.list(FileImage::read),
-                removedFiles,
-                in.list(i -> new Run(i.string(), i.int64())),
-                in.list(i -> ReplicaImage.read(i, earlierStates)));
+    private static Identity readChanges(
+            ByteReader in, Map<Long, FileImage> files, Map<Integer, List<ByteBuffer>> states) throws IOException {
+        Identity identity = Identity.read(new ByteReader(in.view()));
+        for (int left = in.count(); left > 0; left--) {
+            files.remove(FileImage.read(in).address);
+        }
+        for (int left = in.count(); left > 0; left--) {
+            FileImage file = FileImage.read(in);
+            files.put(file.address, file);
+        }
+        for (int left = in.count(); left > 0; left--) {
+            ReplicaImage.readStates(in, states);
+        }
+        return identity;
     }
 }

@@ -44,7 +44,7 @@ final class CheckpointFiles {
     }
 
     static boolean isCheckpoint(String name) {
-        return NAME.matcher(name).matches();
+        return name.endsWith(".checkpoint") && NAME.matcher(name).matches();
     }
 
     /** @param names both, or none if the next checkpoint can't be appended to them */

@@ -28,6 +28,7 @@ final class DiskRecovery {
     private final Replay replay;
     private final List<ReplicaReplay> replicas;
     private boolean disownedRecords;
+    private final List<String> leftovers;
     private long replayedTo;
     private long provenFlushedAddress;
     private long unusedAddress;
@@ -40,7 +41,7 @@ final class DiskRecovery {
         this.disk = disk;
         this.listing = disk.list();
         listing.forEach((name, length) -> {
-            DataFile file = DataFile.named(name, length);
+            DataFile file = name.endsWith(Contents.SUFFIX) ? null : DataFile.named(name, length);
             if (file != null) {
                 onDisk.put(file.address(), file);
             }
@@ -60,6 +61,7 @@ final class DiskRecovery {
         if (replay.lostEntries()) {
             losses.add("uncommitted entries from before the last checkpoint are damaged");
         }
+        leftovers = findLeftovers();
     }
 
     /** The beginning of time. If the log still reaches back that far, everything is rebuilt from it. */
@@ -236,7 +238,7 @@ final class DiskRecovery {
             }
             disk.sync(last.name());
         }
-        for (String name : leftovers()) {
+        for (String name : leftovers) {
             if (DataFile.named(name, 0) instanceof DataFile unbegun && unbegun.address() == freshAddress()) {
                 disk.delete(name);
             }
@@ -244,7 +246,7 @@ final class DiskRecovery {
     }
 
     /** The store's files that what was recovered has no use for. */
-    private List<String> leftovers() {
+    private List<String> findLeftovers() {
         Set<String> used = new HashSet<>();
         if (soundCheckpoints() instanceof CheckpointFiles.Newest sound) {
             used.addAll(sound.names());
@@ -256,23 +258,23 @@ final class DiskRecovery {
         for (Run run : runs()) {
             used.add(run.name());
         }
-        List<String> leftovers = new ArrayList<>();
+        List<String> unused = new ArrayList<>();
         for (String name : listing.keySet()) {
             if (!used.contains(name)
                     && (DataFile.named(name, 0) != null
                             || CheckpointFiles.isCheckpoint(name)
                             || name.endsWith(RunIndex.SUFFIX)
                             || name.endsWith(Contents.SUFFIX))) {
-                leftovers.add(name);
+                unused.add(name);
             }
         }
-        return leftovers;
+        return unused;
     }
 
     /** The checkpoint that was read may not be durable, so the files that it no longer names must await the next. */
     Trash trash() {
         Trash trash = new Trash();
-        for (String name : leftovers()) {
+        for (String name : leftovers) {
             if (!mayBeTheOnlyCopy(name)) {
                 trash.add(name, listing.getOrDefault(name, 0L));
             }
@@ -286,7 +288,7 @@ final class DiskRecovery {
 
     /** After a loss, once a new checkpoint is durable: renames the data files that couldn't be used. */
     void setAside() throws IOException {
-        for (String name : leftovers()) {
+        for (String name : leftovers) {
             if (mayBeTheOnlyCopy(name)) {
                 disk.rename(name, SET_ASIDE + name);
             }
