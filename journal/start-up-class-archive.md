@@ -26,3 +26,26 @@ and a few commands in one JVM. That makes a build about 10 s longer on a busy ma
   nodes first, and a build whose rehearsal fails goes on without an archive.
 - The JVM silently ignores the archive if the jars' dates differ. After `cp -R`, 2 classes came from it; after `cp -Rp`,
   337. It also needs the same order of jars, so the launcher sorts them instead of using `lib/*`.
+
+## Later: the first whole test run on two cores
+
+Two of `FaultTest`'s 15 cases failed, with writes waiting 11.7 s against a limit of 10. Both were in the first 25 s of five
+new nodes. The hot producer was 6 s behind before the first fault in one, and 11 s in the other, where a healthy node was
+also taken for dead. There were two causes.
+
+- A node loaded 1,095 of its 8,316 classes from outside the archive: the rehearsal had no consumer group and no compression.
+  It has both now, with each group protocol.
+- One of the two cores served all the machine's disk interrupts, for a 30-node run next door. `perf` gave them 45% of it.
+
+The hot producer's longest wait in `taskset -c 30,31 bin/faults --kinds SHORT_PAUSE --faults 1`, in seconds, run in turn:
+
+| | disk quiet | disk busy |
+|---|---|---|
+| Before | 2.3, 2.7 | 4.1, 5.2, 3.5, 4.0 |
+| The longer rehearsal | 1.2, 1.2 | 6.0, 4.8, 2.3, 3.1 |
+| That, with the serial collector | 1.2, 1.1 | 3.2, 2.6, 2.1, 3.5 |
+| That, with less inlining by the quick compiler instead | 2.1 | 9.0 |
+
+The rehearsal halves the wait on two whole cores; with the busy disk its gain is lost in the noise. The serial collector
+may help there, but was left out: its full collections grow with the heap, and a pause of 1.5 s gets a node fenced.
+No limit, wait, load or seed was changed.

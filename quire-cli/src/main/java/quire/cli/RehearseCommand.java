@@ -1,5 +1,8 @@
 package quire.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -35,7 +38,12 @@ final class RehearseCommand implements Callable<Integer> {
             "health --wait --timeout 30",
             "topic create acme.orders --partitions 3",
             "produce acme.orders",
+            "produce acme.orders -X compression.type=lz4",
+            "produce acme.orders -X compression.type=zstd",
             "consume acme.orders --until-end",
+            "consume acme.orders --until-end --group acme.classic",
+            "consume acme.orders --until-end --group acme.modern -X group.protocol=consumer",
+            "group describe acme.modern",
             "topic describe acme.orders --json",
             "status");
 
@@ -54,7 +62,7 @@ final class RehearseCommand implements Callable<Integer> {
         }
         boolean played = SCRIPT.stream()
                 .map(command -> command + " --bootstrap " + layout.bootstrap())
-                .allMatch(line -> Quire.commandLine().execute(line.split(" ")) == 0);
+                .allMatch(RehearseCommand::play);
         // The JVM can crash if other threads go on linking classes while it writes the archive.
         try (var stoppers = Executors.newCachedThreadPool()) {
             nodes.forEach(node -> stoppers.execute(node::stop));
@@ -62,6 +70,11 @@ final class RehearseCommand implements Callable<Integer> {
         recover(layout.data(1));
         FileDisk.prepareForBacklogs();
         return played ? 0 : CommandFailure.FAILED;
+    }
+
+    private static boolean play(String line) {
+        System.setIn(new ByteArrayInputStream("hello\n".getBytes(UTF_8)));
+        return Quire.commandLine().execute(line.split(" ")) == 0;
     }
 
     /** Twice, so that the second time there are partitions in the checkpoint, and batches and trims to replay. */
