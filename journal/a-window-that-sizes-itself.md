@@ -42,3 +42,25 @@ Its gain is that a hot tenant can have megabytes where it needs them.
 
 **Not solved.** One batch always gets in, so a quiet write still waits for 512 KB to be sent, written and flushed three
 times. And many tenants flooding at once can fill a quarter of `window.bytes`, however slow the disk.
+
+## Stalls are not queues
+
+Any prompt tick lowered the target, and any late tick cut the allowance. On machines that lose their CPU in bursts both kinds
+come every second, so it sat at its least: one batch at a time. We made such machines by taking all the cores of three brokers in six for
+40% of the time, in bursts of about 20 ms, at 50,000 msgs/s a broker with one partition wanting 42 MB/s. One run of 40 s each, and
+the worst of three generators:
+
+| allowance | TCP | hot p99 | quiet p99 |
+|---|---|---|---|
+| As above | BBR | 41 s | 0.24 s (two generators of three reported) |
+| As above | CUBIC | 16 s | 0.31 s |
+| Fixed at 8 MiB | BBR | 5.5 s | 1.4 s |
+| Fixed at 8 MiB | CUBIC | 6.9 s | 0.57 s |
+| Standing delay, target 8 ms | CUBIC | 27 s | 4.8 s (its nodes started late, so it says little) |
+| Standing delay, target 20 ms | BBR | 13 s | 0.44 s |
+| Standing delay, target 20 ms | CUBIC | 14 s | 0.61 s |
+
+None kept up: round trips were 30 to 50 ms and the links were full, so this test was too harsh to choose by. It did show that the
+allowance gave up throughput which a fixed window got. Now only a *standing* delay counts, the least of the last five ticks, as in
+CoDel. In `WindowTest`'s model of a machine that stalls two ticks in three, the allowance stays over 4 MiB. We kept the 8 ms
+target, with which [thirty real machines](thirty-machines.md) keep up.

@@ -23,3 +23,22 @@ reaches. So only the first round is throttled, and a node copies three journals 
 
 **A trap.** A late "too far behind" can reach a follower that has since caught up. Installing the copied state would drop
 entries that it has acknowledged. It therefore installs only if its log doesn't already hold that position and epoch.
+
+## Outrunning a hot journal
+
+**Problem.** On thirty separate machines a journal that was down to two replicas stalled for 10 s at a kill, because its third
+had never caught up. Later we watched one such replica copy at 25 MB/s, just what its journal grew by, for as long as the run
+lasted. Writes are pipelined, but copying waited out a round trip for each 1 MiB, and round trips to a busy leader took 15 to 50 ms.
+
+| option | |
+|---|---|
+| Larger replies | Storing 8 MiB at once holds up the engine, and every flush behind it. Not built |
+| Several requests at once, each for part of a range | A hot partition is one range, and only the source knows where its batches end. Not built |
+| **One request, up to eight replies** | The source goes on from each reply without being asked, and both ends work out alike what is still due. It still keeps nothing between requests |
+
+We first tied the reply's size to `window.bytes`. A simulated story at once showed that a small window then makes rebuilding slow,
+so it is a constant.
+
+That was not enough: the replica above was already asking for eight. Its source was the leader, whose link to it was full. A
+leader sends each byte three times and a follower never does, so **an in-sync follower is now asked first**. The leader is still
+asked for the state, and for whatever the follower can't give.
