@@ -42,3 +42,9 @@ so it is a constant.
 That was not enough: the replica above was already asking for eight. Its source was the leader, whose link to it was full. A
 leader sends each byte three times and a follower never does, so **an in-sync follower is now asked first**. The leader is still
 asked for the state, and for whatever the follower can't give.
+
+**The last few hundred milliseconds.** A journal with a backlog is written as fast as its in-sync follower's link allows. The third
+replica's link is no faster, so once it streams it stays the same distance behind, and it joined only when level. One stayed out
+for minutes, which also holds up a rolling restart. Now, after 5 s within half a second of the commits and with its link full, commits
+wait for it: one pause of up to half a second, in a journal whose writers are queueing anyway. We didn't shrink the journal's window
+instead, because a follower that can never keep up would then throttle it for good; joining reuses the back-off for those that relapse.

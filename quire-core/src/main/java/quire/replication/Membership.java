@@ -20,6 +20,11 @@ final class Membership {
     private static final int MAX_LAG_TICKS = Ticks.ofMillis(1200);
 
     private static final int MAX_SILENT_TICKS = Ticks.ofMillis(2000);
+    /** The most that commits are made to wait for a follower that can't draw level by itself, and after how long. */
+    private static final int TRAIL_TICKS = Ticks.ofMillis(500);
+
+    private static final int TRAILING_PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
+
     private static final int REPEAT_TICKS = 5;
     private static final int FIRST_HOLD_TICKS = Ticks.PER_SECOND;
     private static final int MAX_HOLD_TICKS = 30 * Ticks.PER_SECOND;
@@ -35,7 +40,10 @@ final class Membership {
     private final Surroundings node;
     private final Map<Member, Hold> holds = new HashMap<>();
     private long tick;
-    private long committedEndAtLastTick;
+
+    /** The committed end at each of the last few ticks. */
+    private final long[] committedEnds = new long[TRAIL_TICKS];
+
     private @Nullable JournalRequest lastRequest;
     private long lastRequestTick;
 
@@ -72,8 +80,25 @@ final class Membership {
             }
             progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
         }
+        for (FollowerFeed feed : feeds.values()) {
+            if (set.awaited().contains(feed.progress.member)) {
+                feed.progress.trailingTicks = 0;
+            } else if (isTrailing(feed)) {
+                feed.progress.trailingTicks++;
+            }
+        }
         review(topology);
-        committedEndAtLastTick = log.committedEnd();
+        System.arraycopy(committedEnds, 0, committedEnds, 1, TRAIL_TICKS - 1);
+        committedEnds[0] = log.committedEnd();
+    }
+
+    /** Close behind, and taking entries as fast as its link allows. */
+    private boolean isTrailing(FollowerFeed feed) {
+        return !feed.hasSentEverything() && hasReached(feed, committedEnds[TRAIL_TICKS - 1]);
+    }
+
+    private boolean hasReached(FollowerFeed feed, long end) {
+        return feed.progress.flushedEnd >= Math.max(epochStartEnd, end);
     }
 
     void review(Topology topology) {
@@ -116,9 +141,10 @@ final class Membership {
 
     private boolean mayJoin(FollowerFeed feed, Topology topology, boolean shortHanded) {
         Progress progress = feed.progress;
-        if (set.awaited().contains(progress.member)
-                || !feed.hasSentEverything()
-                || progress.flushedEnd < Math.max(epochStartEnd, committedEndAtLastTick)) {
+        boolean level = feed.hasSentEverything() && hasReached(feed, committedEnds[0]);
+        // A journal that fills its links leaves a follower nothing to gain with, until commits wait for that one too.
+        boolean outrun = progress.trailingTicks >= TRAILING_PATIENCE_TICKS && isTrailing(feed);
+        if (set.awaited().contains(progress.member) || !(level || outrun)) {
             return false;
         }
         Hold hold = holds.get(progress.member);

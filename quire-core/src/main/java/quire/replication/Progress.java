@@ -12,6 +12,9 @@ final class Progress {
     /** Ticks for which it has owed an answer and given none. */
     int silentTicks;
 
+    /** Ticks for which it has been close behind commits that don't wait for it, but unable to draw level. */
+    int trailingTicks;
+
     private long owedEnd;
     private long owedRound;
     private int laggingTicks;
