@@ -34,7 +34,7 @@ final class Checkpointer {
             List<DataFile> files,
             List<DataFile> removed,
             List<Run> runs,
-            List<String> trash,
+            Trash.Taken trash,
             Doubts.Level doubts,
             boolean whole) {}
 
@@ -275,7 +275,10 @@ final class Checkpointer {
             draft.checkpoint.runs().add(parts.index().add(new MergedCursor(entries)));
         }
         parts.health().indexBytes.add(files.write(draft.checkpoint, draft.shelf.whole));
-        for (String name : draft.shelf.trash) {
+        for (DataFile file : draft.shelf.trash.dataFiles()) {
+            parts.spares().dispose(file);
+        }
+        for (String name : draft.shelf.trash.otherNames()) {
             parts.disk().delete(name);
         }
         parts.trash().emptied();

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class DiskRecovery {
     static final String SET_ASIDE = "set-aside-";
+    /** Flushed records can follow an END only if the device lost the write that replaced it. */
+    private static final int BYTES_SEARCHED_PAST_END = 32 << 10;
 
     private final Disk disk;
     private final SortedMap<String, Long> listing;
@@ -133,9 +135,12 @@ final class DiskRecovery {
         Long next = onDisk.higherKey(segment.address());
         long to = next == null ? segment.end() : Math.min(segment.end(), next);
         LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, to);
+        scanner.expectAfterGaps(replay::hasReplica);
         for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
             provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
-            if (record.address() == replayedTo) {
+            if (record.kind() == LogRecord.Kind.END) {
+                scanner.searchOnly(BYTES_SEARCHED_PAST_END);
+            } else if (record.address() == replayedTo) {
                 replay.apply(record);
                 replayedTo = record.end();
             }

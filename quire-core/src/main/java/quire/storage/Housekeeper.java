@@ -66,6 +66,7 @@ final class Housekeeper {
             current = outlook;
             gauge.measure(outlook.flushedAddress());
             gauge.adjustReserve();
+            parts.spares().tick(outlook, gauge.bytesUntilLow(outlook.flushedAddress()));
             writeContents();
             reclaimer.tick(outlook);
             scrubber.tick(outlook);

@@ -57,7 +57,9 @@ record LogRecord(long address, ByteBuffer bytes) {
         /** No body. Follows the last flush before a lull, as proof that the flush finished. */
         MARK,
         /** Committed end (8), end (8). The entries between them follow once more, and replace the old only if all do. */
-        REWRITE
+        REWRITE,
+        /** No body. It follows the last write to a segment, and is no part of the log: the next write replaces it. */
+        END
     }
 
     /** The length that the header at this index claims, or 0 if it can't be a header. */

@@ -3,6 +3,7 @@ package quire.storage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a data file's valid records in order, stepping over whatever lies between them. */
@@ -10,12 +11,17 @@ final class LogRecordScanner {
     private static final int WINDOW_BYTES = 1 << 20;
     private static final ByteBuffer ZEROS = ByteBuffer.allocate(16 << 10);
 
+    /** No record that is this short costs much to verify, and all that belong to no replica are. */
+    private static final int SHORT_BYTES = 64;
+
     private final Disk disk;
     private final DataFile file;
     private long address;
     private long endAddress;
     private ByteBuffer window = ByteBuffer.allocate(0);
     private long windowAddress;
+    private IntPredicate mayFollowGap = _ -> true;
+    private long giveUpAddress = Long.MAX_VALUE;
 
     LogRecordScanner(Disk disk, DataFile file, long fromAddress, long endAddress) {
         this.disk = disk;
@@ -24,15 +30,29 @@ final class LogRecordScanner {
         this.endAddress = endAddress;
     }
 
+    /**
+     * Past a gap, considers only these replicas' records. A reused file ends in clients' old bytes, which can claim to be
+     * a long record at every step, but can't name a replica.
+     */
+    void expectAfterGaps(IntPredicate replicaKeys) {
+        mayFollowGap = replicaKeys;
+    }
+
+    /** The next record must begin within so many bytes. */
+    void searchOnly(int bytes) {
+        giveUpAddress = address + bytes;
+    }
+
     /** The next valid record, whose bytes last until the next call. Bytes were skipped if it isn't adjacent. */
     @Nullable
     LogRecord next() throws IOException {
-        for (; load(LogRecord.HEADER_BYTES); address += bytesToSkip()) {
+        for (long from = address; address < giveUpAddress && load(LogRecord.HEADER_BYTES); address += bytesToSkip()) {
             int length = LogRecord.claimedLength(window, index());
-            if (length > 0 && isPlausible(length) && load(length)) {
+            if (length > 0 && isPlausible(length) && (address == from || mayFollowGap(length)) && load(length)) {
                 LogRecord record = LogRecord.verified(file, address, window.slice(index(), length));
                 if (record != null) {
                     address += length;
+                    giveUpAddress = Long.MAX_VALUE;
                     return record;
                 }
             }
@@ -42,6 +62,9 @@ final class LogRecordScanner {
 
     /** One, but for the zeros that pad a segment: no record's first eight bytes are all zero. */
     private int bytesToSkip() {
+        if (window.get(index()) != 0) {
+            return 1;
+        }
         int compared = Math.max(0, Math.min(ZEROS.limit(), window.limit() - index()));
         int zeros = window.slice(index(), compared).mismatch(ZEROS);
         return Math.max(1, (zeros < 0 ? compared : zeros) - 7);
@@ -52,6 +75,10 @@ final class LogRecordScanner {
         return length <= 4 * WINDOW_BYTES
                 || window.get(index() + 8) == LogRecord.Kind.INSTALL.ordinal()
                 || window.get(index() + 8) == LogRecord.Kind.CONTROL.ordinal();
+    }
+
+    private boolean mayFollowGap(int length) {
+        return length <= SHORT_BYTES || mayFollowGap.test(window.getInt(index() + 9));
     }
 
     private int index() {

@@ -92,6 +92,7 @@ public final class LogStore implements Store {
                         recovery.listing().keySet()),
                 liveness,
                 trash,
+                new SpareSegments(disk, recovery.files(), config, recovery.listing()),
                 doubts);
         diskId = last.diskId() != 0 && recovery.losses().isEmpty() ? last.diskId() : random.nextLong(1, Long.MAX_VALUE);
         log = new LogWriter(

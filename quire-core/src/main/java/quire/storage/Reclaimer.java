@@ -215,7 +215,7 @@ final class Reclaimer {
         surveyOrder.remove(usage);
         chosen.remove(usage);
         contents.forget(file);
-        parts.trash().add(file.name(), file.length());
+        parts.trash().add(file);
         parts.trash().add(Contents.nameFor(file), 0);
         fileBytes -= file.length();
         locatedDeadBytes -= file.length() - usage.liveBatchBytes();

@@ -73,6 +73,10 @@ final class Replay {
                         disk.read(file.name(), extent.address() - file.address(), extent.length()));
     }
 
+    boolean hasReplica(int key) {
+        return byKey.containsKey(key);
+    }
+
     Identity identity() {
         return identity;
     }
@@ -95,7 +99,7 @@ final class Replay {
                         new ReplicaReplay(
                                 Checkpoint.ReplicaImage.empty(key, record.body().int32())));
             case DROP -> byKey.remove(key);
-            case MARK -> {}
+            case MARK, END -> {}
             case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE -> {
                 if (byKey.get(key) instanceof ReplicaReplay replica) {
                     replica.enqueue(record);

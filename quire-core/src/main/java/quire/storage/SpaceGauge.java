@@ -31,6 +31,11 @@ final class SpaceGauge {
         return reserve.isDrawnOn() ? Space.FULL : reading.at(logAddress);
     }
 
+    /** How much more may be used before space is low. Negative if it is. */
+    long bytesUntilLow(long logAddress) {
+        return space(logAddress) == Space.FULL ? -reading.usedBytes : reading.lowAt - logAddress;
+    }
+
     long usedBytes() {
         return reading.usedBytes;
     }
@@ -50,6 +55,7 @@ final class SpaceGauge {
         long used = parts.files().bytes()
                 + parts.index().runs().stream().mapToLong(Run::length).sum()
                 + contents.bytes()
+                + parts.spares().bytes()
                 + parts.trash().bytesOnDisk()
                 + (long) reserve.pieces() * config.reservePieceBytes();
         long free = Math.max(0, Math.min(parts.disk().freeBytes(), config.maxBytes() - used));

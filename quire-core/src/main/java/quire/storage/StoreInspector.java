@@ -68,7 +68,7 @@ public final class StoreInspector {
             case CONTROL -> describe(record.entry()) + " " + record.entry().payload();
             case TRUNCATE, REWRITE -> "end=" + record.afterCommittedEnd().int64();
             case INSTALL -> "committed=" + record.committedEnd();
-            case CREATE, DROP, MARK -> "";
+            case CREATE, DROP, MARK, END -> "";
         };
     }
 

@@ -11,4 +11,5 @@ record StoreParts(
         BatchIndex index,
         Liveness liveness,
         Trash trash,
+        SpareSegments spares,
         Doubts doubts) {}

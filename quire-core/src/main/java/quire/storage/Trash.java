@@ -8,9 +8,18 @@ import java.util.List;
  * begun after their retirement is durable, so the trims that killed them are durable too. The background thread's.
  */
 final class Trash {
+    /** @param dataFiles apart from the others, since they may be used again */
+    record Taken(List<DataFile> dataFiles, List<String> otherNames) {}
+
+    private final List<DataFile> dataFiles = new ArrayList<>();
     private final List<String> names = new ArrayList<>();
     private volatile long bytes;
     private volatile long takenBytes;
+
+    void add(DataFile file) {
+        dataFiles.add(file);
+        bytes += file.length() + 1;
+    }
 
     void add(String name, long length) {
         names.add(name);
@@ -22,8 +31,9 @@ final class Trash {
         return bytes;
     }
 
-    List<String> take() {
-        List<String> taken = List.copyOf(names);
+    Taken take() {
+        Taken taken = new Taken(List.copyOf(dataFiles), List.copyOf(names));
+        dataFiles.clear();
         names.clear();
         takenBytes = bytes;
         bytes = 0;

@@ -113,7 +113,7 @@ public class DiskFormatFuzzTest {
             case COPY -> List.of(record.batch(), record.indexEntry());
             case CONTROL -> List.of(record.committedEnd(), record.entry());
             case TRUNCATE, INSTALL, REWRITE -> List.of(record.committedEnd(), record.afterCommittedEnd());
-            case CREATE, DROP, MARK -> {}
+            case CREATE, DROP, MARK, END -> {}
         }
     }
 

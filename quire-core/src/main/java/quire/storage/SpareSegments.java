@@ -1,0 +1,145 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of retired segments, kept for the log to write over. Freeing a file's blocks and allocating others holds up
+ * every flush on the disk, and overwriting does neither. Nothing of a file's earlier life passes for a record, because
+ * its address and salt are new.
+ *
+ * <p>Only as many are kept as the log is about to need, so expired data doesn't linger on a quiet node. The background
+ * thread adds and deletes them, and the flusher takes them. Neither holds the lock while it waits for the disk.
+ */
+final class SpareSegments {
+    private static final String PREFIX = "spare-";
+    private static final int MAX_SPARES = 12;
+    /** The log's need is taken to be twice what it wrote in the busier of the last two such periods. */
+    private static final long PERIOD_MILLIS = 5_000;
+
+    private record Spare(String name, long length) {}
+
+    private final Disk disk;
+    private final DataFiles files;
+    private final int segmentBytes;
+    private final Deque<Spare> spares = new ArrayDeque<>();
+    /** The lengths on disk of segments that have yet to fill the file that they were given, or never will. */
+    private final Map<DataFile, Long> unfilled = new HashMap<>();
+
+    private long wantedBytes;
+    private long periodEndMillis = Long.MIN_VALUE;
+    private long periodStartAddress = Long.MAX_VALUE;
+    private long lastPeriodBytes;
+
+    SpareSegments(Disk disk, DataFiles files, StoreConfig config, SortedMap<String, Long> listing) {
+        this.disk = disk;
+        this.files = files;
+        this.segmentBytes = config.segmentBytes();
+        listing.forEach((name, length) -> {
+            if (name.startsWith(PREFIX)) {
+                spares.add(new Spare(name, length));
+            }
+        });
+        for (DataFile file : files.all()) {
+            unfilled.put(file, listing.getOrDefault(file.name(), 0L));
+        }
+        // A restarted node is about to catch up.
+        lastPeriodBytes = spareBytes() / 2;
+    }
+
+    /** Keeps or deletes a file that no durable checkpoint names. */
+    void dispose(DataFile retired) throws IOException {
+        boolean isWorthKeeping = !retired.isSorted() && !retired.isDamaged() && retired.length() >= segmentBytes / 2;
+        if (!isWorthKeeping || !lacks(retired.length())) {
+            disk.delete(retired.name());
+            return;
+        }
+        Spare spare = new Spare(PREFIX + retired.name(), retired.length());
+        if (rename(retired.name(), spare.name)) {
+            synchronized (this) {
+                spares.add(spare);
+            }
+        }
+    }
+
+    /** Makes the segment's file, from a spare if there is one. Returns the file's length. */
+    long create(DataFile segment) throws IOException {
+        Spare spare = take();
+        if (spare == null || !rename(spare.name, segment.name())) {
+            disk.create(segment.name());
+            return 0;
+        }
+        synchronized (this) {
+            unfilled.put(segment, spare.length);
+        }
+        return spare.length;
+    }
+
+    /** Returns false if the file is gone. A rename may need room in the directory, so if it fails the file goes. */
+    private boolean rename(String from, String to) throws IOException {
+        try {
+            disk.rename(from, to);
+            return true;
+        } catch (IOException e) {
+            disk.delete(from);
+            return false;
+        }
+    }
+
+    /**
+     * Follows the log's need, and deletes the spares beyond it.
+     *
+     * @param roomBytes how much more the store may use before space is low; negative if it is
+     */
+    void tick(Outlook outlook, long roomBytes) throws IOException {
+        long periodBytes = Math.max(0, outlook.flushedAddress() - periodStartAddress);
+        long neededBytes = Math.min(2 * Math.max(lastPeriodBytes, periodBytes), (long) MAX_SPARES * segmentBytes);
+        if (outlook.nowMillis() >= periodEndMillis) {
+            lastPeriodBytes = periodEndMillis == Long.MIN_VALUE ? lastPeriodBytes : periodBytes;
+            periodEndMillis = outlook.nowMillis() + PERIOD_MILLIS;
+            periodStartAddress = outlook.flushedAddress();
+        }
+        wantedBytes = Math.min(neededBytes, (spareBytes() + roomBytes) / 2);
+        while (!lacks(0) && take() instanceof Spare surplus) {
+            disk.delete(surplus.name);
+        }
+    }
+
+    /** Whether the spares would be at most about what is wanted, even with so many more bytes. */
+    private boolean lacks(long moreBytes) {
+        return spareBytes() + moreBytes <= wantedBytes + Math.min(3 * wantedBytes, segmentBytes);
+    }
+
+    private synchronized @Nullable Spare take() {
+        return spares.poll();
+    }
+
+    private synchronized long spareBytes() {
+        long bytes = 0;
+        for (Spare spare : spares) {
+            bytes += spare.length;
+        }
+        return bytes;
+    }
+
+    /** What the spares take on the disk, and what segments take beyond their records. */
+    synchronized long bytes() {
+        long bytes = spareBytes();
+        for (var entries = unfilled.entrySet().iterator(); entries.hasNext(); ) {
+            var entry = entries.next();
+            DataFile segment = entry.getKey();
+            long excess = entry.getValue() - segment.length();
+            if (excess <= segmentBytes / 32 || files.holding(segment.address()) != segment) {
+                entries.remove();
+            } else {
+                bytes += excess;
+            }
+        }
+        return bytes;
+    }
+}
