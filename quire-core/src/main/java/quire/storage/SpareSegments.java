@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * every flush on the disk, and overwriting does neither. Nothing of a file's earlier life passes for a record, because
  * its address and salt are new.
  *
- * <p>Only as many are kept as the log is about to need, so expired data doesn't linger on a quiet node. The background
+ * <p>They are used oldest first, and kept only while the log is busy, so expired data doesn't linger. The background
  * thread adds and deletes them, and the flusher takes them. Neither holds the lock while it waits for the disk.
  */
 final class SpareSegments {
     private static final String PREFIX = "spare-";
-    private static final int MAX_SPARES = 12;
-    /** The log's need is taken to be twice what it wrote in the busier of the last two such periods. */
-    private static final long PERIOD_MILLIS = 5_000;
+    private static final int MAX_SPARES = 14;
+    /** The log is busy until it takes longer than this to write an eighth of a segment. */
+    private static final long LULL_MILLIS = 8_000;
 
     private record Spare(String name, long length) {}
 
@@ -31,10 +31,11 @@ final class SpareSegments {
     /** The lengths on disk of segments that have yet to fill the file that they were given, or never will. */
     private final Map<DataFile, Long> unfilled = new HashMap<>();
 
-    private long wantedBytes;
-    private long periodEndMillis = Long.MIN_VALUE;
-    private long periodStartAddress = Long.MAX_VALUE;
-    private long lastPeriodBytes;
+    private long allowedBytes;
+    /** At first far enough back for the log to count as busy: a restarted node is about to catch up. */
+    private long busyAddress = Long.MIN_VALUE / 2;
+
+    private long busyUntilMillis;
 
     SpareSegments(Disk disk, DataFiles files, StoreConfig config, SortedMap<String, Long> listing) {
         this.disk = disk;
@@ -48,14 +49,12 @@ final class SpareSegments {
         for (DataFile file : files.all()) {
             unfilled.put(file, listing.getOrDefault(file.name(), 0L));
         }
-        // A restarted node is about to catch up.
-        lastPeriodBytes = spareBytes() / 2;
     }
 
     /** Keeps or deletes a file that no durable checkpoint names. */
     void dispose(DataFile retired) throws IOException {
         boolean isWorthKeeping = !retired.isSorted() && !retired.isDamaged() && retired.length() >= segmentBytes / 2;
-        if (!isWorthKeeping || !lacks(retired.length())) {
+        if (!isWorthKeeping || spareBytes() + retired.length() > allowedBytes) {
             disk.delete(retired.name());
             return;
         }
@@ -92,27 +91,21 @@ final class SpareSegments {
     }
 
     /**
-     * Follows the log's need, and deletes the spares beyond it.
+     * Deletes the spares that are no longer allowed. While the log is busy it keeps even those that it won't need soon,
+     * since deleting them is the very stall that they are there to avoid.
      *
      * @param roomBytes how much more the store may use before space is low; negative if it is
      */
     void tick(Outlook outlook, long roomBytes) throws IOException {
-        long periodBytes = Math.max(0, outlook.flushedAddress() - periodStartAddress);
-        long neededBytes = Math.min(2 * Math.max(lastPeriodBytes, periodBytes), (long) MAX_SPARES * segmentBytes);
-        if (outlook.nowMillis() >= periodEndMillis) {
-            lastPeriodBytes = periodEndMillis == Long.MIN_VALUE ? lastPeriodBytes : periodBytes;
-            periodEndMillis = outlook.nowMillis() + PERIOD_MILLIS;
-            periodStartAddress = outlook.flushedAddress();
+        if (outlook.flushedAddress() - busyAddress >= segmentBytes / 8) {
+            busyAddress = outlook.flushedAddress();
+            busyUntilMillis = outlook.nowMillis() + LULL_MILLIS;
         }
-        wantedBytes = Math.min(neededBytes, (spareBytes() + roomBytes) / 2);
-        while (!lacks(0) && take() instanceof Spare surplus) {
+        long mostBytes = outlook.nowMillis() < busyUntilMillis ? (long) MAX_SPARES * segmentBytes : 0;
+        allowedBytes = Math.min(mostBytes, (spareBytes() + roomBytes) / 2);
+        while (spareBytes() > allowedBytes && take() instanceof Spare surplus) {
             disk.delete(surplus.name);
         }
-    }
-
-    /** Whether the spares would be at most about what is wanted, even with so many more bytes. */
-    private boolean lacks(long moreBytes) {
-        return spareBytes() + moreBytes <= wantedBytes + Math.min(3 * wantedBytes, segmentBytes);
     }
 
     private synchronized @Nullable Spare take() {
