@@ -18,6 +18,8 @@ import quire.partition.Partition;
  * read may also just have raced with a trim, a checkpoint or a split, so it is repeated until nothing moved under it.
  */
 final class PartitionReader {
+    private static final int BATCHES_WALKED = 16;
+
     private final Holdings replica;
     private final StoreParts parts;
     private final RecordReader records;
@@ -130,18 +132,38 @@ final class PartitionReader {
             if (from >= retained.to()) {
                 return null;
             }
-            IndexEntry found = first(new Probe(replica.key(), partitionId, from, timeMillis, bytesBefore, Probe.ANY));
-            found = found == null || found.endOffset() > retained.to() ? null : found;
-            // A lost batch just before it might be the true answer, and retention must not trim that.
-            long before = found == null ? retained.to() : found.baseOffset();
-            if (before > from) {
-                IndexEntry previous = new Walk(retained, before - 1).next();
-                if (previous.timeMillis() >= timeMillis && previous.bytesAfter() > bytesBefore) {
-                    throw missing(retained, previous.baseOffset(), before);
+            Probe probe = new Probe(replica.key(), partitionId, from, timeMillis, bytesBefore, Probe.ANY);
+            // Where a partition is written seldom, the answer is near its start, and a walk takes half the seeks.
+            try {
+                Walk walk = new Walk(retained, from);
+                for (int i = 0; i < BATCHES_WALKED && walk.offset < retained.to(); i++) {
+                    IndexEntry entry = walk.next();
+                    if (probe.selects(entry)) {
+                        return entry.info();
+                    }
                 }
+                if (walk.offset >= retained.to()) {
+                    return null;
+                }
+            } catch (Missing hole) {
+                // The search can still tell whether the hole lies well before the answer.
             }
-            return found == null ? null : found.info();
+            return search(probe, retained);
         });
+    }
+
+    private @Nullable BatchInfo search(Probe probe, OffsetRange retained) throws IOException {
+        IndexEntry found = first(probe);
+        found = found == null || found.endOffset() > retained.to() ? null : found;
+        // A lost batch just before it might be the true answer, and retention must not trim that.
+        long before = found == null ? retained.to() : found.baseOffset();
+        if (before > probe.offset()) {
+            IndexEntry previous = new Walk(retained, before - 1).next();
+            if (probe.selects(previous)) {
+                throw missing(retained, previous.baseOffset(), before);
+            }
+        }
+        return found == null ? null : found.info();
     }
 
     @Nullable
