@@ -58,7 +58,7 @@ final class SpareSegments {
             disk.delete(retired.name());
             return;
         }
-        Spare spare = new Spare(PREFIX + retired.name(), retired.length());
+        Spare spare = new Spare(PREFIX + Long.toHexString(retired.address()), retired.length());
         if (rename(retired.name(), spare.name)) {
             synchronized (this) {
                 spares.add(spare);
@@ -105,6 +105,8 @@ final class SpareSegments {
         allowedBytes = Math.min(mostBytes, (spareBytes() + roomBytes) / 2);
         while (spareBytes() > allowedBytes && take() instanceof Spare surplus) {
             disk.delete(surplus.name);
+            // On a quiet node nothing else would make the deletion durable.
+            disk.syncDirectory();
         }
     }
 

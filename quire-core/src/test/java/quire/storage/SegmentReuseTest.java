@@ -1,0 +1,126 @@
+package quire.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.storage.Store.Space;
+
+class SegmentReuseTest {
+    private static final int SEGMENT_BYTES = 128 << 10;
+    private static final StoreConfig CONFIG =
+            new StoreConfig(1, 32 << 10, SEGMENT_BYTES, 64 << 10, 4 << 10, 3_600_000, 3_600_000, Long.MAX_VALUE);
+
+    private final Workload workload = new Workload(5, CONFIG);
+    private final ModelledJournal journal = workload.journals.getFirst();
+
+    SegmentReuseTest() throws IOException {}
+
+    @Test
+    void aBusyLogWritesOverExpiredSegmentsAndGivesThemUpOnceItIsQuiet() throws IOException {
+        leaveSpares();
+        int spares = spares().size();
+
+        beginSegment();
+
+        assertThat(spares()).hasSize(spares - 1);
+        assertThat(workload.disk().list().get(lastSegment())).isGreaterThanOrEqualTo(SEGMENT_BYTES);
+        assertThat(workload.store().stats().usedBytes()).isGreaterThan(workload.disk().usedBytes() * 9 / 10);
+        workload.settle();
+        assertThat(spares()).isEmpty();
+        workload.checkEverything();
+    }
+
+    @Test
+    void aPowerCutAtAnyStepOfReuseLosesNothingAndRevivesNothing() throws IOException {
+        leaveSpares();
+        for (int allowedChanges = 0; allowedChanges < 40; allowedChanges++) {
+            if (spares().isEmpty()) {
+                leaveSpares();
+            }
+            workload.disk().failAfter(allowedChanges);
+            while (workload.running().failures.isEmpty()) {
+                produce(1);
+            }
+            long diskId = workload.store().diskId();
+
+            workload.reopen(workload.disk().afterPowerCut(workload.random), true);
+
+            assertThat(workload.store().diskId()).isEqualTo(diskId);
+            workload.checkEverything();
+        }
+    }
+
+    @Test
+    void damageInAReusedSegmentIsNotTakenForItsEnd() throws IOException {
+        leaveSpares();
+        beginSegment();
+        produce(10);
+        long diskId = workload.store().diskId();
+        SimulatedDisk disk = workload.disk().copy();
+        disk.flipBit(lastSegment(), 3000);
+
+        workload.reopen(disk, false);
+
+        assertThat(workload.store().diskId()).isNotEqualTo(diskId);
+    }
+
+    @Test
+    void aWriteThatTheDeviceLostIsNoticedThoughItLeftAnEndBehind() throws IOException {
+        leaveSpares();
+        beginSegment();
+        ByteBuffer before = workload.disk().read(lastSegment(), 0, 2048);
+        produce(10);
+        long diskId = workload.store().diskId();
+        SimulatedDisk disk = workload.disk().copy();
+        disk.write(lastSegment(), 0, before);
+
+        workload.reopen(disk, false);
+
+        assertThat(workload.store().diskId()).isNotEqualTo(diskId);
+    }
+
+    @Test
+    void sparesGoAsSoonAsSpaceIsShort() {
+        leaveSpares();
+        workload.disk().setCapacity(workload.disk().usedBytes());
+
+        workload.running().runFor(1000);
+
+        assertThat(spares()).isEmpty();
+        assertThat(workload.store().space()).isEqualTo(Space.ENOUGH);
+    }
+
+    private void leaveSpares() {
+        produce(1500);
+        journal.expire(0, 0);
+        workload.running().runFor(1000);
+        assertThat(spares()).hasSizeGreaterThan(2);
+    }
+
+    private void beginSegment() {
+        for (String last = lastSegment(); lastSegment().equals(last); ) {
+            produce(1);
+        }
+        workload.running().runFor(100);
+    }
+
+    private void produce(int batches) {
+        for (int i = 1; i <= batches; i++) {
+            journal.produce(0, 440);
+            workload.running().drain();
+            workload.running().runFor(i % 20 == 0 ? 100 : 0);
+            journal.notePromises();
+        }
+    }
+
+    private List<String> spares() {
+        return workload.files("").stream().filter(name -> name.startsWith("spare-")).toList();
+    }
+
+    private String lastSegment() {
+        return workload.files(".log").getLast();
+    }
+}
