@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * every flush on the disk, and overwriting does neither. Nothing of a file's earlier life passes for a record, because
  * its address and salt are new.
  *
- * <p>They are used oldest first, and kept only while the log is busy, so expired data doesn't linger. The background
- * thread adds and deletes them, and the flusher takes them. Neither holds the lock while it waits for the disk.
+ * <p>The newest is used first, so that the log goes round as few blocks as it can, which suits every cache beneath it.
+ * Yet expired data doesn't linger: now and then the oldest has a turn, and all go once the log is quiet. The
+ * background thread adds and deletes them, and the flusher takes them. Neither holds the lock while it waits for the
+ * disk.
  */
 final class SpareSegments {
     private static final String PREFIX = "spare-";
     private static final int MAX_SPARES = 14;
+    private static final int TAKES_PER_OLDEST = 32;
     /** The log is busy until it takes longer than this to write an eighth of a segment. */
     private static final long LULL_MILLIS = 8_000;
 
@@ -31,6 +34,7 @@ final class SpareSegments {
     /** The lengths on disk of segments that have yet to fill the file that they were given, or never will. */
     private final Map<DataFile, Long> unfilled = new HashMap<>();
 
+    private long takes;
     private long allowedBytes;
     /** At first far enough back for the log to count as busy: a restarted node is about to catch up. */
     private long busyAddress = Long.MIN_VALUE / 2;
@@ -111,7 +115,7 @@ final class SpareSegments {
     }
 
     private synchronized @Nullable Spare take() {
-        return spares.poll();
+        return ++takes % TAKES_PER_OLDEST == 0 ? spares.pollFirst() : spares.pollLast();
     }
 
     private synchronized long spareBytes() {
