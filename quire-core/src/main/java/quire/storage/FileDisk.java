@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,7 +18,6 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** A real directory, locked against other processes until it is closed. */
 public final class FileDisk implements Disk {
@@ -27,17 +25,10 @@ public final class FileDisk implements Disk {
     /** The JDK copies heap buffers through a direct one of the same size, which each thread then keeps. */
     private static final int MAX_HEAP_TRANSFER_BYTES = 256 << 10;
 
-    /** An experiment, to compare with writing through the page cache. */
-    private static final boolean WRITES_LOG_DIRECTLY = Boolean.getBoolean("quire.directLog");
-
-    private static final int PAGE_BYTES = 4096;
-
     private final Path directory;
     private final FileStore volume;
     private final FileChannel lock;
     private final OpenFiles open;
-    private @Nullable FileChannel direct;
-    private String directName = "";
 
     private FileDisk(Path directory, FileChannel lock) throws IOException {
         this.directory = directory;
@@ -109,32 +100,9 @@ public final class FileDisk implements Disk {
     public void write(String name, long position, ByteBuffer bytes) throws IOException {
         try (OpenFiles.Handle file = open.borrow(name)) {
             file.unsynced = true;
-            if (WRITES_LOG_DIRECTLY && name.endsWith(".log") && isWholePages(position, bytes)) {
-                writeDirectly(name, position, bytes.duplicate());
-                return;
-            }
             for (int done = 0; done < bytes.remaining(); ) {
                 done += file.channel.write(nextPart(bytes, bytes.position() + done), position + done);
             }
-        }
-    }
-
-    private static boolean isWholePages(long position, ByteBuffer bytes) {
-        return bytes.isDirect()
-                && (position | bytes.remaining() | bytes.alignmentOffset(bytes.position(), PAGE_BYTES)) % PAGE_BYTES == 0;
-    }
-
-    /** Only the flusher comes here. */
-    private void writeDirectly(String name, long position, ByteBuffer bytes) throws IOException {
-        if (direct == null || !name.equals(directName)) {
-            if (direct != null) {
-                direct.close();
-            }
-            direct = FileChannel.open(directory.resolve(name), WRITE, ExtendedOpenOption.DIRECT);
-            directName = name;
-        }
-        for (long at = position; bytes.hasRemaining(); ) {
-            at += direct.write(bytes, at);
         }
     }
 

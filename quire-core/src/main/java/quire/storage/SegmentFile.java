@@ -46,7 +46,9 @@ final class SegmentFile {
     }
 
     private ByteBuffer aligned(int bytes) {
-        return ByteBuffer.allocateDirect(bytes + pageBytes).alignedSlice(pageBytes).slice(0, bytes);
+        return ByteBuffer.allocateDirect(bytes + pageBytes)
+                .alignedSlice(pageBytes)
+                .slice(0, bytes);
     }
 
     /** Writes and flushes the next records of a segment. It can be repeated after a {@link DiskFullException}. */

@@ -27,7 +27,8 @@ class SegmentReuseTest {
 
         assertThat(spares()).hasSize(spares - 1);
         assertThat(workload.disk().list().get(lastSegment())).isGreaterThanOrEqualTo(SEGMENT_BYTES);
-        assertThat(workload.store().stats().usedBytes()).isGreaterThan(workload.disk().usedBytes() * 9 / 10);
+        assertThat(workload.store().stats().usedBytes())
+                .isGreaterThan(workload.disk().usedBytes() * 9 / 10);
         workload.settle();
         assertThat(spares()).isEmpty();
         workload.checkEverything();
@@ -117,7 +118,9 @@ class SegmentReuseTest {
     }
 
     private List<String> spares() {
-        return workload.files("").stream().filter(name -> name.startsWith("spare-")).toList();
+        return workload.files("").stream()
+                .filter(name -> name.startsWith("spare-"))
+                .toList();
     }
 
     private String lastSegment() {
