@@ -68,8 +68,7 @@ public final class PartitionMap<V> {
         return value;
     }
 
-    /** Returns the value that it replaced. */
-    public @Nullable V put(long partitionId, V value) {
+    public void put(long partitionId, V value) {
         if (3L * usedSlots >= 2L * table.ids.length) {
             rebuildFor(size);
         }
@@ -79,13 +78,8 @@ public final class PartitionMap<V> {
         now.ids[slot] = partitionId;
         VarHandle.releaseFence();
         now.values[slot] = value;
-        if (held == null) {
-            usedSlots++;
-        } else if (held != REMOVED) {
-            return valueOf(held);
-        }
-        size++;
-        return null;
+        usedSlots += held == null ? 1 : 0;
+        size += held == null || held == REMOVED ? 1 : 0;
     }
 
     public void remove(long partitionId) {

@@ -170,9 +170,9 @@ public final class JournalState {
 
     /** The whole state, for {@link #decode}. */
     public byte[] encode() {
-        ByteWriter out = startEncoding(partitions.values(), List.of());
+        ByteWriter out = new ByteWriter();
         producers.writeAll(out);
-        return out.toArray();
+        return finishEncoding(out, partitions.values(), List.of());
     }
 
     /** What changed since the last call, or since decoding, for {@link #applyChanges}. Idle partitions cost nothing. */
@@ -188,41 +188,55 @@ public final class JournalState {
             }
         });
         changedPartitions = new LongOpenHashSet();
-        ByteWriter out = startEncoding(changed, deleted);
+        ByteWriter out = new ByteWriter();
         producers.writeChanges(out);
-        return out.toArray();
+        return finishEncoding(out, changed, deleted);
     }
 
-    private ByteWriter startEncoding(List<Partition> present, List<Long> deleted) {
+    /** The producers' rows come first, so that {@link #decode} can add up their size at a glance. */
+    private byte[] finishEncoding(ByteWriter out, List<Partition> present, List<Long> deleted) {
         long[] words = new long[Partition.WORDS * present.size()];
         for (int i = 0; i < present.size(); i++) {
             present.get(i).write(words, Partition.WORDS * i);
         }
-        return new ByteWriter(64 + Long.BYTES * words.length)
-                .int64(position)
+        return out.int64(position)
                 .int32(epoch)
                 .int64(timeMillis)
+                .list(deleted, (id, o) -> o.int64(id))
                 .words(LongBuffer.wrap(words))
-                .list(deleted, (id, o) -> o.int64(id));
+                .toArray();
     }
 
     public static JournalState decode(byte[] encoded) {
+        return decode(List.of(ByteBuffer.wrap(encoded)));
+    }
+
+    /** A whole state, and then its changes in turn. */
+    public static JournalState decode(List<ByteBuffer> encoded) {
         JournalState state = new JournalState();
-        state.applyChanges(ByteBuffer.wrap(encoded));
+        long producerWords = 0;
+        for (ByteBuffer part : encoded) {
+            ByteReader in = new ByteReader(part.duplicate());
+            producerWords += in.words().remaining();
+        }
+        state.producers.expect(Math.toIntExact(producerWords));
+        for (ByteBuffer part : encoded) {
+            state.applyChanges(part.duplicate());
+        }
         return state;
     }
 
     /** For loading a checkpoint, before anyone else holds this state's partitions. */
     public void applyChanges(ByteBuffer changes) {
         ByteReader in = new ByteReader(changes);
+        producers.readChanges(in);
         position = in.int64();
         epoch = in.int32();
         timeMillis = in.int64();
-        readPartitions(in.words());
         for (int deleted = in.count(); deleted > 0; deleted--) {
             remove(in.int64());
         }
-        producers.readChanges(in);
+        readPartitions(in.words());
     }
 
     private void readPartitions(LongBuffer encoded) {
@@ -241,8 +255,11 @@ public final class JournalState {
     }
 
     private void readPartition(long[] words, int at) {
-        Partition partition = new Partition(words, at);
-        Partition older = partitions.put(words[at], partition);
-        retainedBytes += partition.retainedBytes() - (older == null ? 0 : older.retainedBytes());
+        Partition partition = partitions.get(words[at]);
+        if (partition == null) {
+            partition = new Partition(words[at]);
+            partitions.put(words[at], partition);
+        }
+        retainedBytes += partition.read(words, at);
     }
 }

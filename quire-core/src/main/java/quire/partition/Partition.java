@@ -99,13 +99,14 @@ public final class Partition {
         words[at + 5] = oldestMillis;
     }
 
-    /** Reads what {@link #write} wrote. */
-    Partition(long[] words, int at) {
-        id = words[at];
+    /** Takes on what {@link #write} wrote, and returns how many more bytes it retains than before. */
+    long read(long[] words, int at) {
+        long retainedBefore = bytesEver - bytesBeforeStart;
         startOffset = words[at + 1];
         nextOffset = words[at + 2];
         bytesBeforeStart = words[at + 3];
         bytesEver = words[at + 4];
         oldestMillis = words[at + 5];
+        return bytesEver - bytesBeforeStart - retainedBefore;
     }
 }

@@ -153,6 +153,16 @@ public final class ProducerTable {
         }
     }
 
+    /** Gives an empty table room to read this many words of rows, and a replay's more, without moving any. */
+    void expect(int wordCount) {
+        allocate(wordCount + wordCount / 8);
+    }
+
+    private void allocate(int wordCount) {
+        words = new long[wordCount];
+        slots = new int[HashCommon.arraySize(wordCount / SHORTEST_ROW + 1, 0.9f)];
+    }
+
     /** Afterwards at least a quarter of the array is free, so that each row pays for moving at most three others. */
     private void makeRoom(int wordCount) {
         if (wordCount <= words.length - end) {
@@ -161,8 +171,7 @@ public final class ProducerTable {
         long[] old = words;
         int needed = currentWords + wordCount;
         if (needed > old.length / 4 * 3 || needed < old.length / 2) {
-            words = new long[needed + needed / 2];
-            slots = new int[HashCommon.arraySize(words.length / SHORTEST_ROW + 1, 0.9f)];
+            allocate(needed + needed / 2);
         } else {
             Arrays.fill(slots, 0);
         }

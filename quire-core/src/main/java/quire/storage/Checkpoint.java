@@ -69,8 +69,7 @@ record Checkpoint(
         }
 
         Holdings toHoldings() {
-            JournalState state = new JournalState();
-            states.forEach(changes -> state.applyChanges(changes.duplicate()));
+            JournalState state = JournalState.decode(states);
             Holdings holdings = new Holdings(key, journal, state, installedTransfers, truncations);
             holdings.trimEarly(earlyTrims);
             return holdings;
