@@ -12,6 +12,8 @@ from . import network
 from .bystander import Bystander, journals_of_topic
 from .cluster import finish, until
 
+HOMECOMING_SECONDS = 12
+
 
 def millis_since(moment):
     return round(1000 * (time.monotonic() - moment))
@@ -67,11 +69,11 @@ def await_commits(cluster, survey, victim, answers=False):
 
 
 def await_rejoined(cluster, load, node):
-    """Ready, and leading again, if the controller means it to."""
+    """Ready, with every journal back at its first replica, unless the controller holds the node back for long."""
     until(f"node {node} to be ready", lambda: cluster.ask(node, "/health/ready"))
-    deadline = time.monotonic() + 3
-    until("its share", lambda: time.monotonic() > deadline or any(
-        row["role"].upper() == "LEADER" for row in cluster.report(node)["engine"]["replicas"]), every=0.2)
+    deadline = time.monotonic() + HOMECOMING_SECONDS
+    until("its share", lambda: time.monotonic() > deadline or all(
+        journal["leader"] == journal["replicas"][0] for journal in cluster.survey()["journals"]), every=1)
     load.await_caught_up()
 
 
