@@ -104,6 +104,7 @@ public final class Engine implements Broker {
         }
         if (node.contact().onPing(from, ping.term())) {
             admin.onNewController();
+            journals.all().forEach(HostedJournal::onNewController);
         }
         if (ping.relief() != ControlMessage.Ping.RELIEF_UNKNOWN) {
             relief = ping.relief();

@@ -187,6 +187,13 @@ final class HostedJournal {
         }
     }
 
+    void onNewController() {
+        if (leadership != null) {
+            leadership.leader().onNewController();
+            node.stir(this);
+        }
+    }
+
     void onFlushed() {
         if (leadership != null) {
             leadership.leader().onFlushed();

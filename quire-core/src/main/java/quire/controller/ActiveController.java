@@ -219,6 +219,10 @@ final class ActiveController {
     }
 
     private void balance(Draft draft) {
+        // The stopping node may be this one, and a leader that yields holds its writes until a controller answers.
+        if (draft.nodes().stream().anyMatch(node -> node.liveness() == NodeInfo.Liveness.STOPPING)) {
+            return;
+        }
         for (Yield request : balancing.plan(draft)) {
             network.send(draft.topology().journal(request.journal()).leader(), request);
         }

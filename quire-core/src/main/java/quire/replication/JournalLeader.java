@@ -113,6 +113,10 @@ public final class JournalLeader {
         }
     }
 
+    public void onNewController() {
+        membership.onNewController(topology);
+    }
+
     public void onFlushed() {
         advance();
     }

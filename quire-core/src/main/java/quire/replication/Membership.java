@@ -26,6 +26,9 @@ final class Membership {
     private static final int TRAILING_PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
 
     private static final int REPEAT_TICKS = 5;
+    /** A new process is slow at first. It warms up by following, so let it do that before commits wait for it. */
+    private static final int TRIAL_TICKS = Ticks.PER_SECOND;
+
     private static final int FIRST_HOLD_TICKS = Ticks.PER_SECOND;
     private static final int MAX_HOLD_TICKS = 30 * Ticks.PER_SECOND;
 
@@ -147,9 +150,13 @@ final class Membership {
         if (set.awaited().contains(progress.member) || !(level || outrun)) {
             return false;
         }
+        progress.firstLevelTick = Math.min(progress.firstLevelTick, tick);
         Hold hold = holds.get(progress.member);
         return shortHanded
-                || (isOnDuty(progress, topology) && !progress.diskFull && (hold == null || tick >= hold.untilTick()));
+                || (tick >= progress.firstLevelTick + TRIAL_TICKS
+                        && isOnDuty(progress, topology)
+                        && !progress.diskFull
+                        && (hold == null || tick >= hold.untilTick()));
     }
 
     /** The sound members and level joiners, made up to two if need be; or the agreed set if there aren't two. */
@@ -210,6 +217,12 @@ final class Membership {
             }
         }
         return running;
+    }
+
+    /** What was asked of the last one may be lost. */
+    void onNewController(Topology topology) {
+        lastRequest = null;
+        review(topology);
     }
 
     /** Sends a new request at once, and repeats an old one only now and then. */

@@ -86,14 +86,15 @@ public final class Node implements NodeView {
 
     /** Passes on its leaderships first, as far as there is anybody to take them. */
     public void stop() {
-        if (voter != null && voter.quorum().status().leaderId() == config.id()) {
-            voter.quorum().handOver();
-            await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());
-        }
         await(JOURNAL_HANDOVER, engine -> {
             engine.beginStop();
             return engine.hasHandedOver();
         });
+        // Second, since the controller starts no other handover once it knows that a node is stopping.
+        if (voter != null && voter.quorum().status().leaderId() == config.id()) {
+            voter.quorum().handOver();
+            await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());
+        }
         await(FAREWELL, _ -> kafka.stats().connections() == 0);
         kafka.close();
         groups.close();
