@@ -32,6 +32,9 @@ final class Outliers {
             double excess = (isOut(node) ? wanted : tolerated).excess(spread.on(node));
             if (excess <= 0) {
                 secondsOut.remove(node);
+            } else if (spread.on(node) > 1 && spread.isReduced(node) && !isOut(node)) {
+                // It took lasting evidence to reduce its share.
+                secondsOut.put(node, patienceSeconds);
             } else {
                 // The nearer it is to the limit, the likelier that this is chance, and the less there is to gain.
                 secondsOut.addTo(node, Math.min(1, excess / (tolerated.most() - 1)));

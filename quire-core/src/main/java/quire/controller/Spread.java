@@ -53,6 +53,10 @@ final class Spread {
         return sharesOf(carried.get(node), node);
     }
 
+    boolean isReduced(int node) {
+        return capacity.applyAsDouble(node) < 1;
+    }
+
     long percentOn(int node) {
         return Math.round(100 * on(node));
     }

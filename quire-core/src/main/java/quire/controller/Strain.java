@@ -31,9 +31,12 @@ final class Strain {
     /** The parts of a full share that a node is to lead and to hold. */
     private record Relief(double leads, double holds) {}
 
-    /** Leadership goes first: it is most of a journal's work, and moving it copies nothing. */
-    private static final List<Relief> STEPS = List.of(
-            new Relief(1, 1), new Relief(0.5, 1), new Relief(0.15, 1), new Relief(0.15, 0.7), new Relief(0.15, 0.5));
+    /**
+     * Leadership goes first: it is most of a journal's work, and moving it copies nothing. Heavy replicas follow soon,
+     * since a hot journal commits no faster than its slowest follower.
+     */
+    private static final List<Relief> STEPS =
+            List.of(new Relief(1, 1), new Relief(0.5, 1), new Relief(0.15, 0.6), new Relief(0.15, 0.4));
 
     /** The rest must carry what is shed, so only this part of the nodes is relieved at once. */
     private static final double MOST_RELIEVED = 1 / 3.0;
@@ -95,6 +98,9 @@ final class Strain {
                 .mapToDouble(Commits::meanMicros)
                 .sorted()
                 .toArray();
+        // A late follower delays its leaders' commits too, so they are judged only once it has been seen to.
+        boolean followersFirst = histories.values().stream()
+                .anyMatch(history -> history.asFollower.isLate() && mayStep(history, overloaded));
         for (History history : histories.values()) {
             if (isExcused(history.node, topology)) {
                 history.asFollower.forget();
@@ -102,9 +108,9 @@ final class Strain {
                 continue;
             }
             if (delays.get(history.node) instanceof Delay delay) {
-                judgeAsFollower(history, delay, overloaded.test(history.node) ? 1 : STEPS.size() - 1);
+                judgeAsFollower(history, delay, overloaded);
             }
-            if (commits.get(history.node) instanceof Commits own) {
+            if (!followersFirst && commits.get(history.node) instanceof Commits own) {
                 judgeAsLeader(history, own.meanMicros(), means[means.length / 2]);
             }
         }
@@ -124,10 +130,10 @@ final class Strain {
                 || (row.leaving() != JournalRow.NOBODY && row.replicas().getLast() == id);
     }
 
-    private void judgeAsFollower(History history, Delay delay, int lastStep) {
+    private void judgeAsFollower(History history, Delay delay, IntPredicate overloaded) {
         boolean lasting = history.asFollower.observe(
                 (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries());
-        if (lasting && history.step < lastStep && (history.step > 0 || mayRelieveAnother(MOST_RELIEVED))) {
+        if (lasting && mayStep(history, overloaded)) {
             step(history, 1, "keeps acknowledging late as a follower, " + history.asFollower);
         } else if (history.asFollower.isLate()) {
             history.promptSeconds = 0;
@@ -148,6 +154,12 @@ final class Strain {
                 step(history, 1, "keeps committing late as a leader, " + history.asLeader);
             }
         }
+    }
+
+    private boolean mayStep(History history, IntPredicate overloaded) {
+        return history.step == 0
+                ? mayRelieveAnother(MOST_RELIEVED)
+                : history.step < STEPS.size() - 1 && !overloaded.test(history.node);
     }
 
     private boolean mayRelieveAnother(double part) {

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,19 +129,20 @@ class BalancingTest {
     }
 
     @Test
-    void stragglersShedLeadershipAndOnlyTheWorstShedsReplicasToo() {
+    void stragglersShedLeadershipAndThenReplicasWhileTheRestKeepTheirs() {
         ModelCluster cluster = new Skew(0.5, 1).settledCluster();
         cluster.utilisation = 0.55;
         cluster.speeds.putAll(Map.of(1, 0.2, 7, 0.5, 13, 0.5, 19, 0.5, 25, 0.5));
 
-        cluster.run(45);
+        cluster.run(30);
         assertThat(cluster.led(1)).isLessThan(0.6);
         assertThat(cluster.replicaMoves).isEmpty();
 
-        cluster.run(135);
+        cluster.run(150);
         assertThat(cluster.overNodes(cluster::busy).getMax()).isLessThan(0.85);
-        assertThat(cluster.held(1)).isLessThan(0.8);
-        assertThat(cluster.held(7)).isGreaterThan(0.85);
+        assertThat(cluster.held(1)).isLessThan(0.6);
+        assertThat(IntStream.range(0, 30).filter(node -> !cluster.speeds.containsKey(node)))
+                .allMatch(node -> cluster.led(node) > 0.7 && cluster.held(node) > 0.7);
 
         cluster.forgetMoves();
         cluster.replaceController();
@@ -164,6 +166,20 @@ class BalancingTest {
         cluster.forgetMoves();
         cluster.run(500);
         assertThat(cluster.handovers).noneMatch(handover -> handover.successor() == hottest.leader());
+    }
+
+    @Test
+    void theHottestJournalSoonLosesAFollowerThatStaysLate() {
+        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
+        JournalRow hottest =
+                Collections.max(cluster.journals(), Comparator.comparing(row -> cluster.shareOf(row.id())));
+        int follower = hottest.replicas().getLast();
+
+        cluster.utilisation = 0.55;
+        cluster.speeds.put(follower, 0.3);
+        cluster.run(50);
+
+        assertThat(cluster.journals().get(hottest.id()).replicas()).doesNotContain(follower);
     }
 
     @Test
