@@ -54,6 +54,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [recovery-in-a-cold-jvm](recovery-in-a-cold-jvm.md): opening the store sooner after a crash
 - [start-up-class-archive](start-up-class-archive.md): loading classes from an archive
 - [catalog-cache](catalog-cache.md): a restart shouldn't pull the whole catalog
+- [clients-that-come-early](clients-that-come-early.md): most of a stall was clients backing off
 - [stalls-of-a-restart](stalls-of-a-restart.md): where the time goes in a failover and a handover
 
 ## Testing and measuring

@@ -12,8 +12,6 @@ from . import network
 from .bystander import Bystander, journals_of_topic
 from .cluster import finish, until
 
-HOMECOMING_SECONDS = 12
-
 
 def millis_since(moment):
     return round(1000 * (time.monotonic() - moment))
@@ -68,10 +66,10 @@ def await_commits(cluster, survey, victim, answers=False):
     until(f"the journals of node {victim} to commit", all_resumed)
 
 
-def await_rejoined(cluster, load, node):
-    """Ready, with every journal back at its first replica, unless the controller holds the node back for long."""
+def await_rejoined(cluster, load, node, homecoming_seconds=3):
+    """Ready, with every journal back at its first replica, or else still coming back during the next trial."""
     until(f"node {node} to be ready", lambda: cluster.ask(node, "/health/ready"))
-    deadline = time.monotonic() + HOMECOMING_SECONDS
+    deadline = time.monotonic() + homecoming_seconds
     until("its share", lambda: time.monotonic() > deadline or all(
         journal["leader"] == journal["replicas"][0] for journal in cluster.survey()["journals"]), every=1)
     load.await_caught_up()
@@ -88,7 +86,8 @@ def restart(cluster, load, victim):
     until(f"node {victim} to be ready", lambda: cluster.ask(victim, "/health/ready"))
     ready = cluster.report(victim)
     finish(starting)
-    await_rejoined(cluster, load, victim)
+    # Long enough that the counters of one kill and return don't run into the next.
+    await_rejoined(cluster, load, victim, homecoming_seconds=12)
     return {"start to replicating, ms": replicating_ms,
             "start to in sync, ms": ready["uptimeMillis"],
             "stall while it returns, ms": load.stall_ms(began),

@@ -73,9 +73,14 @@ final class WritePath {
             case Sequencer.OldRepeat(long latestOffset) -> answerFromLog(write, latestOffset);
             case Sequencer.Verdict _ when leader.awaitsFullDisk() -> journal.refuse(write, Outcome.DISK_FULL);
             case Sequencer.Fresh(long baseOffset) -> append(write, baseOffset);
-            case Sequencer.Refusal.OVERTAKING -> journal.refuse(write, Outcome.UNAVAILABLE);
-            case Sequencer.Refusal.STALE_EPOCH -> journal.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
-            case Sequencer.Refusal.OUT_OF_ORDER -> refuseAsOutOfOrder(write, led());
+            // Constants among patterns take the JVM dozens of generated classes to link, during a node's first write.
+            case Sequencer.Refusal refusal -> {
+                switch (refusal) {
+                    case OVERTAKING -> journal.refuse(write, Outcome.UNAVAILABLE);
+                    case STALE_EPOCH -> journal.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
+                    case OUT_OF_ORDER -> refuseAsOutOfOrder(write, led());
+                }
+            }
         }
     }
 
