@@ -50,6 +50,10 @@ final class Balancing {
         weights.sample(draft.journals());
         strain.review(draft.topology(), node -> leaders.gaveGiantTo(node, draft.topology()));
         List<Yield> yields = new ArrayList<>(mover.advance(draft));
+        // A share of nothing is not a number, and a node measured so would never again be found short of its own.
+        if (draft.journals().isEmpty()) {
+            return yields;
+        }
         homecoming.review(draft);
         yields.addAll(homecoming.handovers(draft.topology()));
         // A node that is down for a while still has its share, or its absence would change everybody's.

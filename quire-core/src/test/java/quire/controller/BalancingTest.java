@@ -94,6 +94,21 @@ class BalancingTest {
     }
 
     @Test
+    void aNodeThatWasAwayWhenTheFirstJournalsWereMadeGetsItsShareOfLeadership() {
+        ModelCluster cluster = new ModelCluster(3, 1);
+        cluster.traffic = 0;
+        cluster.addNodes(30);
+        cluster.run(5);
+        cluster.stop(29);
+        cluster.addJournals(0);
+
+        cluster.start(29);
+        cluster.run(120);
+
+        assertThat(Collections.frequency(cluster.leaders(), 29)).isGreaterThanOrEqualTo(7);
+    }
+
+    @Test
     void aNodeTooLoadedToKeepUpGivesAwayWhatItHasFallenBehindOn() {
         ModelCluster cluster = new ModelCluster(30, 0.5, 1);
         cluster.utilisation = 0.1;

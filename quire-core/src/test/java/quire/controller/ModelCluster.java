@@ -72,11 +72,23 @@ final class ModelCluster {
     }
 
     ModelCluster(int nodes, int racks, double zipf, long seed) {
+        this(racks, seed);
+        addNodes(nodes);
+        addJournals(zipf);
+    }
+
+    /** With neither nodes nor journals yet. */
+    ModelCluster(int racks, long seed) {
         this.racks = racks;
         random = new Random(seed);
-        addNodes(nodes);
+    }
+
+    /** On the nodes that are running. */
+    void addJournals(double zipf) {
+        List<NodeInfo> running =
+                draft.nodes().stream().filter(NodeInfo::isRunning).toList();
         Placement placement = new Placement(draft.topology());
-        IntStream.range(0, JOURNALS).forEach(id -> draft.put(placement.newJournal(id, draft.nodes())));
+        IntStream.range(0, JOURNALS).forEach(id -> draft.put(placement.newJournal(id, running)));
         double sum = IntStream.rangeClosed(1, HOT_PARTITIONS)
                 .mapToDouble(rank -> Math.pow(rank, -zipf))
                 .sum();
