@@ -123,7 +123,13 @@ def mix():
         print(f"{age:3.0f} s: unexpired {unexpired / MB:.0f} MB, used {used / MB:.0f}; written: log {log / MB:.0f},"
               f" split {split / log:.1%}, index {index / log:.1%}; storage thread {(cpu - cpu_before) / 10:.1%}")
     print("errors:", load.finish("load")["result"]["errors"])
-    report = Load(5, "--backlog-readers=3000", rate=1000).finish("reading sparse partitions from their start")
+    readers = Load(5, "--backlog-readers=3000", rate=1000, warmup=10, wait=False)
+    time.sleep(8)
+    for cold in nodes:
+        cold.leave_page_cache()
+    before = sum(cold.device_reads() for cold in nodes)
+    report = readers.finish("reading sparse partitions from their start")
+    print(f"    {(sum(cold.device_reads() for cold in nodes) - before) / MB:.0f} MB from the device, the scrub's included")
     print(f"    {backlog_messages(report)} messages, of about {QUIET_SHARE * options.rate * options.seconds * 3000 / options.partitions:.0f}")
 
 

@@ -16,6 +16,30 @@ take one and a half times what was just written, so that a consumer that has fal
 **What went wrong.** Pacing alone made consumers that were keeping up slower, past their limit of 1 s. A queued disk read holds
 its reply's memory, so a longer queue left none for them. Disk reads now start only while half of it is free.
 
-**Still missed.** We want twice the calm p99 at most, and have 2.4 to 3.5 times. At 15,000 messages a second it was 48 and 92 ms
-against 11 and 12. I don't know how much of that is the consumers' own process, which took up to 1.4 of the eight cores, and
-how much is a pace that follows the mean while the aim is about the tail. A second machine for the consumers would tell.
+## A second look
+
+That was still 2.4 to 3.5 times the calm p99, and on another day 3.3 to 3.9 times (30, 35 and 38 ms against 8, 10 and 10). I
+suspected the consumers' own process. But with the consumers on another machine, a node used almost one more core while it
+read only 50 to 70 MB/s. There were four causes.
+
+1. **The crowd polled.** A fetch that found no reply memory was sent away after 50 ms, and came straight back: up to 60,000
+   empty fetches a second from 3,000 consumers, beside 19,000 requests of the real load. They now wait in line, and are sent
+   away at random times, after one to two seconds.
+2. **The kernel read ahead**, by up to 8 MB on these machines, whenever a batch lay beside cached pages. Reading 1.5 GB took
+   4.9 GB from the device, in large requests that flushes queue behind. With read-ahead turned off it took 1.8 GB, and the same
+   with `posix_fadvise` before each read, which leaves the rest of the machine alone. Direct I/O wasn't tried: it would make a
+   warm backlog as slow as a cold one.
+3. **The pace unlearnt what calm was.** At its least allowance it took the present latency for calm, so that crept up until
+   reading went on. It also spent each tick's allowance in one burst. It now compares each tick's slowest acknowledgement
+   with those of ticks in which nothing was read, and spreads the reads out.
+4. **The guarantee for lagging consumers was the node's**, so a crowd could take one and a half times all that was being
+   written, while the consumer that needed it stood in the same queue. It is now each consumer's own: twice its partition's
+   growth.
+
+**What went wrong.** Linking `posix_fadvise` loads nearly 300 classes, and at first did so just as the first crowd arrived. A node
+now does it once it holds 128 MiB.
+
+**What is left** is the first second of a node's first crowd, with a p99 of 150 ms or more where later crowds cause 20 to
+50. The fetch path's compiled code has never seen a disk read, so the JVM throws it away just then. Forbidding such
+speculation (`-XX:PerMethodTrapLimit=0`) still gave 139 ms, so that isn't all of it. [docs/storage.md](../docs/storage.md#measured)
+has the result.
