@@ -34,6 +34,9 @@ final class DataFile {
 
     /** Null if it isn't the name of a data file. */
     static @Nullable DataFile named(String name, long length) {
+        if (name.endsWith(Contents.SUFFIX)) {
+            return null;
+        }
         Matcher parts = NAME.matcher(name);
         return parts.matches()
                 ? new DataFile(

@@ -5,6 +5,7 @@ import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -42,28 +43,35 @@ final class DiskRecovery {
     DiskRecovery(Disk disk, int nodeId, List<Executor> helpers) throws IOException {
         this.disk = disk;
         this.listing = disk.list();
-        listing.forEach((name, length) -> {
-            DataFile file = name.endsWith(Contents.SUFFIX) ? null : DataFile.named(name, length);
-            if (file != null) {
-                onDisk.put(file.address(), file);
-            }
-        });
         try (Arena arena = Arena.ofShared()) {
             newest = CheckpointFiles.readNewest(disk, listing, arena);
+            if (newest == null) {
+                findDataFiles();
+            }
             checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
             files = new DataFiles(checkpoint.nextSortedAddress());
-            findNamedFiles();
+            // The helpers start on the states, so the work that grows with the number of files is done meanwhile.
             replay = new Replay(disk, checkpoint, files, helpers);
+            findDataFiles();
+            findNamedFiles();
+            if (!replay.enqueueUncommitted(checkpoint)) {
+                losses.add("uncommitted entries from before the last checkpoint are damaged");
+            }
             replayLog();
+            leftovers = findLeftovers();
             replicas = replay.finish();
         }
         for (ReplicaReplay replica : replicas) {
             disownedRecords |= replica.disownUnapplied(unusedAddress);
         }
-        if (replay.lostEntries()) {
-            losses.add("uncommitted entries from before the last checkpoint are damaged");
+    }
+
+    private void findDataFiles() {
+        for (Map.Entry<String, Long> entry : listing.entrySet()) {
+            if (DataFile.named(entry.getKey(), entry.getValue()) instanceof DataFile file) {
+                onDisk.put(file.address(), file);
+            }
         }
-        leftovers = findLeftovers();
     }
 
     /** The beginning of time. If the log still reaches back that far, everything is rebuilt from it. */

@@ -25,9 +25,8 @@ final class Replay {
     private final SharedWork loading;
     private Identity identity;
     private long records;
-    private boolean lostEntries;
 
-    Replay(Disk disk, Checkpoint checkpoint, DataFiles files, List<Executor> helpers) throws IOException {
+    Replay(Disk disk, Checkpoint checkpoint, DataFiles files, List<Executor> helpers) {
         this.disk = disk;
         this.files = files;
         this.helpers = helpers;
@@ -36,11 +35,18 @@ final class Replay {
             byKey.put(image.key(), new ReplicaReplay(image));
         }
         loading = forEachReplica(ReplicaReplay::tail);
+    }
+
+    /** Comes before any record is applied. Returns whether all could be read. */
+    boolean enqueueUncommitted(Checkpoint checkpoint) throws IOException {
+        boolean areAllSound = true;
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
             if (byKey.get(image.key()) instanceof ReplicaReplay replica) {
                 enqueueUncommitted(replica, image.uncommitted());
+                areAllSound &= !replica.hasLostEntries();
             }
         }
+        return areAllSound;
     }
 
     private SharedWork forEachReplica(Consumer<ReplicaReplay> step) {
@@ -56,7 +62,6 @@ final class Replay {
             LogRecord record = read(extent);
             if (record == null) {
                 replica.loseFrom(extent.address());
-                lostEntries = true;
                 return;
             }
             replica.enqueue(record);
@@ -83,10 +88,6 @@ final class Replay {
 
     long records() {
         return records;
-    }
-
-    boolean lostEntries() {
-        return lostEntries;
     }
 
     void apply(LogRecord record) throws IOException {
