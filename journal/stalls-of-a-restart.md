@@ -64,5 +64,5 @@ clients, which ask only about their own topic, stalled 481 and 406 ms at worst, 
 I haven't separated the two causes. The next step is to give waiting writes a lookup of their own, on a quiet machine.
 
 The controller commits one failover, and then each leader's proposal to drop the dead follower, in 3 to 10 commits
-altogether. The balancer then evens out the survivors, which moves up to eight journals that the dead node never held.
-Holding it back while a node is briefly down would spare those clients a handover; that isn't built.
+altogether. The balancer then evened out the survivors, which moved up to eight journals that the dead node never held.
+Journals now [have homes](balancing-leaders.md#homes), and it doesn't.

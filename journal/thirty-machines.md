@@ -24,7 +24,7 @@ opening it only lengthens the queues.
 **What is left.** A producer has five requests in flight, and a commit waits for the slowest of three machines. Where one of
 them is starved of CPU, a partition's rate is five batches for each of its slow commits. Such a node is seldom 1.2 s behind, so
 it stays in sync, and replicas are placed by count, so nothing moves away from it. Placing replicas by load and by each node's
-measured speed is the next thing to try.
+measured speed was [the next thing to try](balancing-replicas.md).
 
 ## Failures under that load
 
