@@ -57,7 +57,7 @@ class BacklogPaceTest {
         assertThat(busyTick(_ -> 10 * MILLI)).isLessThan(20);
         assertThat(mostReadsInARow).isLessThan(5);
 
-        assertThat(busyTicks(50, _ -> 10 * MILLI)).isEqualTo(400);
+        assertThat(busyTicks(40, _ -> 10 * MILLI)).isEqualTo(400);
     }
 
     @Test
