@@ -14,8 +14,10 @@ import quire.system.history.Event.Finished;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Mishap;
+import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
 import quire.system.history.Event.Read;
+import quire.system.history.Event.RecordsDeleted;
 import quire.system.history.Event.StartOffset;
 import quire.system.history.Event.TopicCreated;
 import quire.system.history.Event.UnknownTopic;
@@ -94,6 +96,10 @@ public final class Checker {
                                 .filter(start -> start.offset() > 0)
                                 .count(),
                         all.of(OutOfRange.class).size()));
+        report.note("%,d offsets looked up by time; %,d deletions of records"
+                .formatted(
+                        all.of(OffsetForTime.class).size(),
+                        all.of(RecordsDeleted.class).size()));
         report.note("%,d group commits confirmed; %,d read back"
                 .formatted(
                         all.of(Commit.class).stream().filter(Commit::confirmed).count(),
@@ -106,6 +112,8 @@ public final class Checker {
             case Read e -> e.partition();
             case LatestOffset e -> e.partition();
             case StartOffset e -> e.partition();
+            case OffsetForTime e -> e.partition();
+            case RecordsDeleted e -> e.partition();
             case OutOfRange e -> e.partition();
             case LeaderSeen e -> e.partition();
             case Commit e -> e.partition();

@@ -2,10 +2,13 @@ package quire.system.checker;
 
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import quire.system.history.Event;
 import quire.system.history.Event.LatestOffset;
+import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
 import quire.system.history.Event.Read;
+import quire.system.history.Event.RecordsDeleted;
 import quire.system.history.Event.StartOffset;
 import quire.system.history.Event.TopicCreated;
 import quire.system.history.Event.Write;
@@ -21,6 +24,7 @@ final class OffsetCheck {
     private final Report report;
     private final Floor end = new Floor();
     private final Floor start = new Floor();
+    private final Floor askedToDelete = new Floor();
 
     OffsetCheck(Events events, NavigableMap<Long, Write> log, TopicCreated topic, Report report) {
         this.events = events;
@@ -38,8 +42,15 @@ final class OffsetCheck {
                 .forEach(read -> end.learn(read.at(), read.messages().getLast().offset() + 1));
         events.of(LatestOffset.class).forEach(answer -> end.learn(answer.at(), answer.offset()));
         events.of(StartOffset.class).forEach(answer -> start.learn(answer.at(), answer.offset()));
+        for (RecordsDeleted deletion : events.of(RecordsDeleted.class)) {
+            askedToDelete.learn(deletion.askedAt(), deletion.before());
+            if (deletion.confirmed()) {
+                start.learn(deletion.at(), deletion.before());
+            }
+        }
 
         events.of(OutOfRange.class).forEach(this::checkOutOfRange);
+        checkOffsetsForTimes();
         for (Write write : acknowledged) {
             reaches(end, write.askedAt(), write.offset(), Promise.WRITES_IN_ORDER, write);
         }
@@ -67,7 +78,32 @@ final class OffsetCheck {
         }
     }
 
+    /** Writers' timestamps interleave, so the first message to reach a time is one that beat all before it. */
+    private void checkOffsetsForTimes() {
+        NavigableMap<Long, Long> firstToReach = new TreeMap<>();
+        log.forEach((offset, write) -> {
+            long timestamp = Write.timestampOf(write.askedAt());
+            if (firstToReach.isEmpty() || timestamp > firstToReach.lastKey()) {
+                firstToReach.put(timestamp, offset);
+            }
+        });
+        for (OffsetForTime answer : events.of(OffsetForTime.class)) {
+            Write named = log.get(answer.offset());
+            if (named != null && Write.timestampOf(named.askedAt()) < answer.timestamp()) {
+                report.violation(Promise.OFFSET_FOR_TIME_IS_FIRST, answer.at(), answer + " names the older " + named);
+            }
+            var first = firstToReach.ceilingEntry(answer.timestamp());
+            long passed = answer.offset() < 0 ? end.before(answer.askedAt()) : answer.offset();
+            if (first != null && first.getValue() < passed && !mayHaveExpired(first.getValue(), answer.at())) {
+                report.violation(Promise.OFFSET_FOR_TIME_IS_FIRST, answer.at(), answer + " skips " + first.getValue());
+            }
+        }
+    }
+
     private boolean mayHaveExpired(long offset, long at) {
+        if (offset < askedToDelete.before(at)) {
+            return true;
+        }
         var known = log.floorEntry(offset);
         long appendedAfter = known == null ? topic.at() : known.getValue().askedAt();
         return at + CLOCK_SLACK_MICROS >= appendedAfter + topic.retentionMillis() * 1000;

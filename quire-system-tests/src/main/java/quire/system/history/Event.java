@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * One line of a history. Times are microseconds since 1970, advanced by the recorder's monotonic clock:
  * {@code askedAt} is taken before a request leaves, and {@code at} after its answer has arrived. Partitions are
- * written {@code topic-index}.
+ * written {@code topic-index}, and a topic whose name is used again is {@code topic#life}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
@@ -39,6 +39,11 @@ public sealed interface Event {
         public boolean acknowledged() {
             return error.isEmpty();
         }
+
+        /** The timestamp that a message asked for at that time carries, in milliseconds. */
+        public static long timestampOf(long askedAt) {
+            return askedAt / 1000;
+        }
     }
 
     /** What a reader whose position was {@code from} was given next. */
@@ -53,6 +58,13 @@ public sealed interface Event {
     record LatestOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
 
     record StartOffset(long askedAt, long at, String source, String partition, long offset) implements Event {}
+
+    /** The first offset whose message's timestamp was said to reach this one; -1 if there was said to be none. */
+    record OffsetForTime(long askedAt, long at, String source, String partition, long timestamp, long offset)
+            implements Event {}
+
+    /** A request to delete the messages before an offset. */
+    record RecordsDeleted(long askedAt, long at, String partition, long before, boolean confirmed) implements Event {}
 
     record OutOfRange(long askedAt, long at, String source, String partition, long offset) implements Event {}
 

@@ -37,6 +37,7 @@ import quire.system.history.Event.CommittedOffset;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Message;
+import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
 import quire.system.history.Event.Read;
 import quire.system.history.Event.StartOffset;
@@ -75,6 +76,12 @@ final class Probe {
 
     void startOffsets(List<TopicPartition> partitions) {
         listOffsets(partitions, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+
+    /** Asks about a moment between now and nine minutes ago, most often a recent one. */
+    void offsetsForTime(List<TopicPartition> partitions) {
+        long ageMillis = (long) Math.pow(2, ThreadLocalRandom.current().nextDouble(19));
+        listOffsets(partitions, Write.timestampOf(session.now()) - ageMillis);
     }
 
     void metadata(List<TopicPartition> partitions) {
@@ -132,7 +139,8 @@ final class Probe {
         TopicPartition partition = partitions.get(ThreadLocalRandom.current().nextInt(partitions.size()));
         long sequence = nextSequence++;
         byte[] value = Payloads.value(PROBE_MESSAGE_BYTES);
-        var message = new SimpleRecord(System.currentTimeMillis(), Payloads.key(source, sequence), value);
+        long askedAt = session.now();
+        var message = new SimpleRecord(Write.timestampOf(askedAt), Payloads.key(source, sequence), value);
         var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1500);
         request.topicData()
                 .add(new TopicProduceData()
@@ -140,7 +148,6 @@ final class Probe {
                         .setPartitionData(List.of(new PartitionProduceData()
                                 .setIndex(partition.partition())
                                 .setRecords(MemoryRecords.withRecords(Compression.NONE, message)))));
-        long askedAt = session.now();
         var answer = connection
                 .ask(request, 9, new ProduceResponseData())
                 .map(response -> response.responses()
@@ -204,14 +211,21 @@ final class Probe {
                 for (var answer : topic.partitions()) {
                     if (succeeded(answer.errorCode(), askedAt, topic.name())) {
                         String partition = topic.name() + "-" + answer.partitionIndex();
-                        session.history.add(
-                                timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
-                                        ? new LatestOffset(askedAt, session.now(), source, partition, answer.offset())
-                                        : new StartOffset(askedAt, session.now(), source, partition, answer.offset()));
+                        recordOffset(askedAt, partition, timestamp, answer.offset());
                     }
                 }
             }
         });
+    }
+
+    private void recordOffset(long askedAt, String partition, long timestamp, long offset) {
+        if (timestamp == ListOffsetsRequest.LATEST_TIMESTAMP) {
+            session.history.add(new LatestOffset(askedAt, session.now(), source, partition, offset));
+        } else if (timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP) {
+            session.history.add(new StartOffset(askedAt, session.now(), source, partition, offset));
+        } else {
+            session.history.add(new OffsetForTime(askedAt, session.now(), source, partition, timestamp, offset));
+        }
     }
 
     private void recordRead(TopicPartition partition, long from, MemoryRecords records) {

@@ -53,6 +53,10 @@ public final class Recorder implements AutoCloseable {
         session.spawn("topic-maker", () -> session.every(Duration.ofSeconds(1), topics::createAnother));
         session.spawn("tail", this::followTails);
         session.spawn("backlog", () -> session.every(Duration.ofSeconds(2), this::rereadBacklog));
+        if (workload.thorough) {
+            var reborn = new RebornTopic(session, admin, "reborn." + topics.run);
+            session.spawn("reborn", () -> session.every(Duration.ZERO, reborn::liveOnce));
+        }
         if (!workload.noGroups) {
             Stream.of("classic", "consumer").forEach(this::startGroup);
         }
@@ -61,7 +65,7 @@ public final class Recorder implements AutoCloseable {
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();
-        nodes.forEach(node -> startProbes(node, nodes.size()));
+        nodes.forEach(node -> startProbes(node, nodes.size(), workload));
         awaitProgress();
     }
 
@@ -199,7 +203,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     /** Each question has its own connection, so that one that hangs doesn't hold up the others. */
-    private void startProbes(Node node, int nodeCount) {
+    private void startProbes(Node node, int nodeCount, Workload workload) {
         List<TopicPartition> probed = topics.steadyAndHot().stream()
                 .limit((long) PROBED_PER_NODE * nodeCount)
                 .toList();
@@ -211,6 +215,9 @@ public final class Recorder implements AutoCloseable {
                 "metadata",
                         probe -> probe.metadata(
                                 Stream.concat(probed.stream(), newestTopics()).toList())));
+        if (workload.thorough) {
+            questions.put("time", probe -> probe.offsetsForTime(probed));
+        }
         groups.keySet().forEach(group -> questions.put(group, probe -> probe.groupOffsets(group, groupPartitions())));
         questions.forEach((topic, question) -> {
             String source = topic + "@node" + node.id();

@@ -18,6 +18,7 @@ final class Session {
     final History history;
 
     private final Map<TopicPartition, Long> acknowledgedEnds = new ConcurrentHashMap<>();
+    private final Map<String, String> lives = new ConcurrentHashMap<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
     private volatile boolean running = true;
 
@@ -67,6 +68,18 @@ final class Session {
     void abandon() {
         running = false;
         threads.forEach(Thread::interrupt);
+    }
+
+    /** Returns the name under which the history knows this life of the topic, until the next begins. */
+    String beginLife(String topic, int life) {
+        String name = topic + "#" + life;
+        lives.put(topic, name);
+        return name;
+    }
+
+    /** The partition's name in the history. */
+    String nameOf(TopicPartition partition) {
+        return lives.getOrDefault(partition.topic(), partition.topic()) + "-" + partition.partition();
     }
 
     void acknowledged(TopicPartition partition, long offset) {

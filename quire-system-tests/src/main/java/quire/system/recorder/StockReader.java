@@ -49,7 +49,7 @@ final class StockReader implements AutoCloseable {
         Map<TopicPartition, Long> ends = new HashMap<>(consumer.endOffsets(positions.keySet(), OFFSETS_LIMIT));
         long at = session.now();
         ends.forEach((partition, end) ->
-                session.history.add(new LatestOffset(askedAt, at, name, partition.toString(), end)));
+                session.history.add(new LatestOffset(askedAt, at, name, session.nameOf(partition), end)));
         while (true) {
             ends.entrySet().removeIf(end -> positions.getOrDefault(end.getKey(), 0L) >= end.getValue());
             if (ends.isEmpty() || !keepTrying.getAsBoolean()) {
@@ -73,7 +73,7 @@ final class StockReader implements AutoCloseable {
             session.history.add(new Read(
                     session.now(),
                     reader,
-                    partition.toString(),
+                    session.nameOf(partition),
                     from == null ? messages.getFirst().offset() : from,
                     messages));
         }
@@ -96,7 +96,7 @@ final class StockReader implements AutoCloseable {
             long at = session.now();
             e.offsetOutOfRangePartitions()
                     .forEach((partition, offset) ->
-                            session.history.add(new OutOfRange(at, at, name, partition.toString(), offset)));
+                            session.history.add(new OutOfRange(at, at, name, session.nameOf(partition), offset)));
             seekToStart(e.partitions());
         }
     }
@@ -106,7 +106,7 @@ final class StockReader implements AutoCloseable {
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions, OFFSETS_LIMIT);
         long at = session.now();
         starts.forEach((partition, start) -> {
-            session.history.add(new StartOffset(askedAt, at, name, partition.toString(), start));
+            session.history.add(new StartOffset(askedAt, at, name, session.nameOf(partition), start));
             consumer.seek(partition, start);
             positions.put(partition, start);
         });

@@ -60,14 +60,18 @@ final class StockWriter implements AutoCloseable {
         long sequence = nextSequence++;
         byte[] value = Payloads.value(bytes);
         int checksum = Payloads.checksum(value);
-        var record =
-                new ProducerRecord<>(partition.topic(), partition.partition(), Payloads.key(name, sequence), value);
         long askedAt = session.now();
+        var record = new ProducerRecord<>(
+                partition.topic(),
+                partition.partition(),
+                Write.timestampOf(askedAt),
+                Payloads.key(name, sequence),
+                value);
         producer.send(record, (metadata, failure) -> {
             long offset = failure == null ? metadata.offset() : -1;
             String error = failure == null ? "" : Errors.forException(failure).name();
-            session.history.add(
-                    new Write(askedAt, session.now(), name, sequence, partition.toString(), checksum, offset, error));
+            session.history.add(new Write(
+                    askedAt, session.now(), name, sequence, session.nameOf(partition), checksum, offset, error));
             if (failure == null) {
                 session.acknowledged(partition, offset);
                 newestAcknowledgedSend.put(partition, askedAt);

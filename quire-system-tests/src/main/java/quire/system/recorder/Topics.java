@@ -1,6 +1,5 @@
 package quire.system.recorder;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,15 +15,15 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import quire.system.history.Event.TopicCreated;
 
-/** The recording's topics: quiet ones kept a week, hot ones kept seconds, and new ones made while faults strike. */
+/** The recording's topics: quiet ones kept long, hot ones kept seconds, and new ones made while faults strike. */
 final class Topics {
-    private static final long WEEK_MILLIS = Duration.ofDays(7).toMillis();
     private static final int PARTITIONS_PER_TOPIC = 5;
     private static final int HOT_TOPICS = 2;
     private static final int TOPICS_PER_REQUEST = 500;
 
     private final Session session;
     private final Admin admin;
+    private final long quietRetentionMillis;
 
     /** Sets this recording's names apart from those of earlier ones in the same cluster. */
     final String run = Long.toString(System.currentTimeMillis() / 1000, Character.MAX_RADIX);
@@ -38,7 +37,8 @@ final class Topics {
     Topics(Session session, Admin admin, Workload workload) {
         this.session = session;
         this.admin = admin;
-        quiet = create("quiet", Math.ceilDiv(workload.partitions, PARTITIONS_PER_TOPIC), WEEK_MILLIS);
+        quietRetentionMillis = workload.quietRetentionMillis;
+        quiet = create("quiet", Math.ceilDiv(workload.partitions, PARTITIONS_PER_TOPIC), quietRetentionMillis);
         hot = create("hot", HOT_TOPICS, workload.hotRetentionMillis);
         steady = quiet.subList(0, Math.min(quiet.size(), workload.steadyPartitions));
     }
@@ -55,10 +55,10 @@ final class Topics {
     void createAnother() {
         String name = "late" + lateAttempts++ + "." + run;
         try {
-            admin.createTopics(List.of(new NewTopic(name, 1, (short) 3)), new CreateTopicsOptions().timeoutMs(5000))
+            admin.createTopics(List.of(topic(name, 1, quietRetentionMillis)), new CreateTopicsOptions().timeoutMs(5000))
                     .all()
                     .get();
-            session.history.add(new TopicCreated(session.now(), name, 1, WEEK_MILLIS));
+            session.history.add(new TopicCreated(session.now(), name, 1, quietRetentionMillis));
             late.add(new TopicPartition(name, 0));
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof TopicExistsException)) {
@@ -69,12 +69,15 @@ final class Topics {
         }
     }
 
+    static NewTopic topic(String name, int partitions, long retentionMillis) {
+        return new NewTopic(name, partitions, (short) 3).configs(Map.of("retention.ms", "" + retentionMillis));
+    }
+
     private List<TopicPartition> create(String tenantPrefix, int count, long retentionMillis) {
         List<TopicPartition> partitions = new ArrayList<>();
         for (int first = 0; first < count; first += TOPICS_PER_REQUEST) {
             List<NewTopic> topics = IntStream.range(first, Math.min(count, first + TOPICS_PER_REQUEST))
-                    .mapToObj(i -> new NewTopic(tenantPrefix + i + "." + run, PARTITIONS_PER_TOPIC, (short) 3)
-                            .configs(Map.of("retention.ms", "" + retentionMillis)))
+                    .mapToObj(i -> topic(tenantPrefix + i + "." + run, PARTITIONS_PER_TOPIC, retentionMillis))
                     .toList();
             admin.createTopics(topics)
                     .all()

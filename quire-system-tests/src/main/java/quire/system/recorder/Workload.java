@@ -4,7 +4,7 @@ import picocli.CommandLine.Option;
 
 /** The size of the load, as command-line options. */
 public final class Workload {
-    @Option(names = "--partitions", description = "Partitions with a week's retention.")
+    @Option(names = "--partitions", description = "Quiet partitions.")
     int partitions = 50;
 
     @Option(
@@ -18,6 +18,14 @@ public final class Workload {
 
     @Option(names = "--hot-retention-ms", description = "Retention of hot topics.")
     long hotRetentionMillis = 10_000;
+
+    @Option(names = "--quiet-retention-ms", description = "Retention of the other topics; shorten it for a long run.")
+    long quietRetentionMillis = 7 * 24 * 3_600_000L;
+
+    @Option(
+            names = "--thorough",
+            description = "Also looks up offsets by time, deletes records, and keeps deleting and recreating a topic.")
+    boolean thorough;
 
     @Option(names = "--no-groups", description = "Runs no consumer groups.")
     boolean noGroups;

@@ -20,8 +20,10 @@ import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Message;
 import quire.system.history.Event.Mishap;
+import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
 import quire.system.history.Event.Read;
+import quire.system.history.Event.RecordsDeleted;
 import quire.system.history.Event.StartOffset;
 import quire.system.history.Event.TopicCreated;
 import quire.system.history.Event.UnknownTopic;
@@ -254,6 +256,40 @@ class CheckerTest {
     }
 
     @Test
+    void aLookUpByTimeMayMissOnlyWhatWasNotYetAcknowledged() {
+        add(lookUp(20, 10, 0), lookUp(20, 11, 1), lookUp(20, 13, -1), lookUp(12, 11, -1));
+        assertBroken();
+        add(lookUp(20, 11, -1));
+        assertBroken(OFFSET_FOR_TIME_IS_FIRST);
+    }
+
+    @Test
+    void aLookUpByTimeSkipsAMessage() {
+        add(lookUp(20, 10, 1));
+        assertBroken(OFFSET_FOR_TIME_IS_FIRST);
+    }
+
+    @Test
+    void aLookUpByTimeNamesAnOlderMessage() {
+        add(lookUp(20, 11, 0));
+        assertBroken(OFFSET_FOR_TIME_IS_FIRST);
+    }
+
+    @Test
+    void aDeletionOfRecordsExcusesThoseRecordsOnly() {
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 1, false), new StartOffset(at(22), at(23), "probe", ORDERS, 1));
+        assertBroken();
+        add(new StartOffset(at(24), at(25), "probe", ORDERS, 2));
+        assertBroken(KEPT_UNTIL_EXPIRED);
+    }
+
+    @Test
+    void deletedRecordsComeBack() {
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 1, true), new StartOffset(at(22), at(23), "probe", ORDERS, 0));
+        assertBroken(START_OFFSET_NEVER_FALLS);
+    }
+
+    @Test
     void aNodeCrashes() {
         add(new Mishap(at(20), "node 2 exited by itself"));
         assertBroken(NO_MISHAPS);
@@ -284,6 +320,10 @@ class CheckerTest {
 
     private static Write failed(String writer, long sequence, long sent, String error) {
         return new Write(at(sent), at(sent), writer, sequence, ORDERS, (int) sequence, -1, error);
+    }
+
+    private static OffsetForTime lookUp(long asked, long time, long offset) {
+        return new OffsetForTime(at(asked), at(asked), "probe", ORDERS, time * 1000, offset);
     }
 
     private static Read read(long time, long from, Message message) {

@@ -1,0 +1,106 @@
+package quire.system.recorder;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.TopicCollection;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import quire.system.Await;
+import quire.system.history.Event.Read;
+import quire.system.history.Event.RecordsDeleted;
+import quire.system.history.Event.TopicCreated;
+import quire.system.history.Event.Writer;
+import quire.system.recorder.StockWriter.Mode;
+
+/**
+ * One name that is given to topic after topic. The history takes each life for a topic of its own, so a message that
+ * outlives its topic counts as invented, and one that went to the old topic as lost.
+ */
+final class RebornTopic {
+    private static final long RETENTION_MILLIS = Duration.ofDays(7).toMillis();
+    private static final int PARTITIONS = 3;
+    private static final int MESSAGES = 10;
+    private static final int MESSAGE_BYTES = 200;
+    private static final int LONGEST_REST_MILLIS = 2000;
+
+    private final Session session;
+    private final Admin admin;
+    private final String name;
+    private final List<TopicPartition> partitions;
+    private int life;
+
+    RebornTopic(Session session, Admin admin, String name) {
+        this.session = session;
+        this.admin = admin;
+        this.name = name;
+        partitions = IntStream.range(0, PARTITIONS)
+                .mapToObj(i -> new TopicPartition(name, i))
+                .toList();
+    }
+
+    /** Creates the topic, writes to it, deletes some records, reads the rest, and deletes it. */
+    void liveOnce() {
+        var creation = admin.createTopics(List.of(Topics.topic(name, PARTITIONS, RETENTION_MILLIS)));
+        Optional<Uuid> id = outcome(creation.topicId(name));
+        if (id.isEmpty()) {
+            // An earlier request that timed out may have left a topic in the way.
+            rest();
+            outcome(admin.describeTopics(List.of(name)).allTopicNames())
+                    .ifPresent(found -> found.values().forEach(topic -> delete(topic.topicId())));
+            return;
+        }
+        String known = session.beginLife(name, ++life);
+        session.history.add(new TopicCreated(session.now(), known, PARTITIONS, RETENTION_MILLIS));
+        try (var writer = new StockWriter(session, new Writer("reborn-" + life, false), Mode.IDEMPOTENT, "none")) {
+            for (int i = 0; i < MESSAGES; i++) {
+                partitions.forEach(partition -> writer.send(partition, MESSAGE_BYTES));
+            }
+        }
+        deleteSomeRecords(partitions.getFirst());
+        rest();
+        try (var reader = new StockReader(session, Read.FINAL_READER, partitions)) {
+            reader.readToEnd(() -> true);
+        }
+        delete(id.get());
+    }
+
+    private void deleteSomeRecords(TopicPartition partition) {
+        long before = ThreadLocalRandom.current().nextLong(1, MESSAGES + 1);
+        long askedAt = session.now();
+        var deletion = admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(before)));
+        boolean confirmed = outcome(deletion.all().thenApply(_ -> true)).isPresent();
+        session.history.add(new RecordsDeleted(askedAt, session.now(), session.nameOf(partition), before, confirmed));
+    }
+
+    /** By id, because a request that timed out may yet take effect, and must then miss the name's next holder. */
+    private void delete(Uuid id) {
+        outcome(admin.deleteTopics(TopicCollection.ofTopicIds(List.of(id))).all());
+    }
+
+    /** Gives a fault the time to strike between two steps. */
+    private static void rest() {
+        Await.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(LONGEST_REST_MILLIS)));
+    }
+
+    private <T> Optional<T> outcome(KafkaFuture<T> request) {
+        try {
+            return Optional.ofNullable(
+                    request.toCompletionStage().toCompletableFuture().join());
+        } catch (CompletionException e) {
+            if (!(e.getCause() instanceof RetriableException || e.getCause() instanceof TopicExistsException)) {
+                session.history.mishap("a request about " + name + " failed with " + e.getCause());
+            }
+            return Optional.empty();
+        }
+    }
+}
