@@ -123,14 +123,17 @@ def mix():
         print(f"{age:3.0f} s: unexpired {unexpired / MB:.0f} MB, used {used / MB:.0f}; written: log {log / MB:.0f},"
               f" split {split / log:.1%}, index {index / log:.1%}; storage thread {(cpu - cpu_before) / 10:.1%}")
     print("errors:", load.finish("load")["result"]["errors"])
-    readers = Load(5, "--backlog-readers=3000", rate=1000, warmup=10, wait=False)
-    time.sleep(8)
-    for cold in nodes:
-        cold.leave_page_cache()
-    before = sum(cold.device_reads() for cold in nodes)
-    report = readers.finish("reading sparse partitions from their start")
-    print(f"    {(sum(cold.device_reads() for cold in nodes) - before) / MB:.0f} MB from the device, the scrub's included")
-    print(f"    {backlog_messages(report)} messages, of about {QUIET_SHARE * options.rate * options.seconds * 3000 / options.partitions:.0f}")
+    time.sleep(options.retention + 10)  # Until splitting has nothing left to read.
+    for count in 0, 3000:
+        readers = Load(12, f"--backlog-readers={count}", rate=100, warmup=8, wait=False)
+        time.sleep(7)
+        for cold in nodes:
+            cold.leave_page_cache()
+        before = sum(cold.device_reads() for cold in nodes)
+        report = readers.finish(f"reading {count} sparse partitions from their start")
+        read = sum(cold.device_reads() for cold in nodes) - before
+        written = QUIET_SHARE * options.rate * options.seconds * count / options.partitions
+        print(f"    {backlog_messages(report) if count else 0} messages, of about {written:.0f}; {read / MB:.0f} MB from the device")
 
 
 def backlog():
