@@ -153,7 +153,7 @@ final class Membership {
         progress.firstLevelTick = Math.min(progress.firstLevelTick, tick);
         Hold hold = holds.get(progress.member);
         return shortHanded
-                || (tick >= progress.firstLevelTick + TRIAL_TICKS
+                || ((outrun || tick >= progress.firstLevelTick + TRIAL_TICKS)
                         && isOnDuty(progress, topology)
                         && !progress.diskFull
                         && (hold == null || tick >= hold.untilTick()));
