@@ -74,6 +74,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [stale-metadata-behind-a-one-way-cut](stale-metadata-behind-a-one-way-cut.md): a node heard the controller but couldn't reach it
 - [slow-controller-disk](slow-controller-disk.md): one slow disk slowed every failover
 - [full-replica-never-trimmed](full-replica-never-trimmed.md): a replica left out for its full disk never came back
+- [files-found-at-start](files-found-at-start.md): two restored disks and a power cut lost messages
 - [unscrubbed-checkpoints](unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [two-bad-disks](two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended

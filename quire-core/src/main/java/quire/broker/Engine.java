@@ -226,10 +226,11 @@ public final class Engine implements Broker {
                 .map(HostedJournal::status)
                 .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
                 .toList();
+        boolean isMending = journals.all().stream().anyMatch(HostedJournal::isBeingMended);
         Telemetry telemetry = node.telemetry();
         return new BrokerStatus(
                 standing,
-                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas),
+                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas, isMending),
                 space,
                 replicas,
                 telemetry.counters(),

@@ -214,6 +214,10 @@ final class HostedJournal {
         repairs.onDamaged(range);
     }
 
+    boolean isBeingMended() {
+        return repairs.areWorthWaitingFor();
+    }
+
     void install(JournalState state) {
         replica.install(state);
         clock.set(state.timeMillis());

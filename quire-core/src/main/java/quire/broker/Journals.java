@@ -3,6 +3,9 @@ package quire.broker;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +25,8 @@ final class Journals implements Store.Listener, ClusterState.Observer {
 
     private final NodeContext node;
     private final Int2ObjectOpenHashMap<HostedJournal> hosted = new Int2ObjectOpenHashMap<>();
+    /** The store looks for holes as soon as it opens, which is before the node has registered and can mend them. */
+    private final Map<Integer, Set<OffsetRange>> earlyDamage = new HashMap<>();
 
     Journals(NodeContext node) {
         this.node = node;
@@ -51,8 +56,10 @@ final class Journals implements Store.Listener, ClusterState.Observer {
                 journal = new HostedJournal(row, node);
                 hosted.put(row.id(), journal);
                 journal.takeRole();
+                earlyDamage.getOrDefault(row.id(), Set.of()).forEach(journal::onDamaged);
             }
         }
+        earlyDamage.clear();
     }
 
     /**
@@ -69,6 +76,7 @@ final class Journals implements Store.Listener, ClusterState.Observer {
     }
 
     private void drop(int id) {
+        earlyDamage.remove(id);
         HostedJournal journal = hosted.remove(id);
         if (journal != null) {
             journal.leaveRole();
@@ -117,6 +125,8 @@ final class Journals implements Store.Listener, ClusterState.Observer {
         HostedJournal journal = hosted.get(id);
         if (journal != null) {
             journal.onDamaged(range);
+        } else {
+            earlyDamage.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(range);
         }
     }
 

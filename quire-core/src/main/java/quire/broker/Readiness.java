@@ -13,7 +13,8 @@ final class Readiness {
 
     private Readiness() {}
 
-    static List<String> reasonsAgainst(Standing standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas) {
+    static List<String> reasonsAgainst(
+            Standing standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean isMending) {
         List<String> reasons = new ArrayList<>();
         switch (standing) {
             case STARTING -> reasons.add("waiting for the controller to register this node");
@@ -37,6 +38,9 @@ final class Readiness {
         }
         if (behind.size() > JOURNALS_NAMED) {
             reasons.add("and " + (behind.size() - JOURNALS_NAMED) + " more journals are not in sync");
+        }
+        if (isMending) {
+            reasons.add("mending damaged data from other replicas");
         }
         return reasons;
     }

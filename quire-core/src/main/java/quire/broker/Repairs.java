@@ -4,15 +4,18 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.OffsetRange;
+import quire.model.Ticks;
 
 /** Mends what the store finds damaged in one replica, by copying it from another, whatever role this one has. */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
     private static final int REQUESTS_AT_ONCE = 1;
+    private static final int HOPEFUL_TICKS = 10 * Ticks.PER_SECOND;
 
     private final HostedJournal journal;
     private final RangePuller puller;
     private final WriteOff writeOff;
+    private long ticksWithoutHelp;
 
     Repairs(HostedJournal journal, NodeContext node) {
         this.journal = journal;
@@ -24,8 +27,14 @@ final class Repairs {
         return !puller.isDone();
     }
 
+    /** Damage that nobody can mend is not worth waiting for: it would keep all of a journal's nodes unready for good. */
+    boolean areWorthWaitingFor() {
+        return areUnderWay() && ticksWithoutHelp < HOPEFUL_TICKS;
+    }
+
     void onDamaged(OffsetRange range) {
         if (!areUnderWay()) {
+            ticksWithoutHelp = 0;
             LOG.warn(
                     "Journal {} has damaged data on this disk. It won't be served, and is being copied from another replica.",
                     journal.id());
@@ -39,6 +48,7 @@ final class Repairs {
     boolean onBatches(CopyMessage.SomeBatches batches) {
         boolean helped = puller.onBatches(batches) >= 0;
         if (helped) {
+            ticksWithoutHelp = 0;
             puller.pull(REQUESTS_AT_ONCE);
         }
         return helped;
@@ -46,6 +56,7 @@ final class Repairs {
 
     void tick() {
         if (areUnderWay()) {
+            ticksWithoutHelp++;
             puller.tick();
             puller.pull(REQUESTS_AT_ONCE);
         }

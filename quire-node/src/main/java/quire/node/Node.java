@@ -52,6 +52,7 @@ public final class Node implements NodeView {
         this.tls = config.securityFolder().isPresent()
                 ? Tls.watch(config.securityFolder().get())
                 : null;
+        FoundFiles.flush(config.data());
         this.host = new EngineHost(config, tls, fuse);
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
         this.groups = Groups.start(host.broker());

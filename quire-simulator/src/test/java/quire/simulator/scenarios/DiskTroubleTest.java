@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -16,13 +18,17 @@ import quire.simulator.SimulatedNode;
 import quire.storage.SimulatedDisk;
 
 class DiskTroubleTest extends OneJournalStory {
-    /** Somewhere in the oldest of the large files, which holds only batches that have left the cache. */
-    private static String flipOldBatch(SimulatedDisk disk) {
-        String name = disk.list().entrySet().stream()
+    /** The oldest of the large files, which holds only batches that have left the cache. */
+    private static String oldSegment(SimulatedDisk disk) {
+        return disk.list().entrySet().stream()
                 .filter(file -> file.getKey().contains(".log") && file.getValue() > 8000)
                 .findFirst()
                 .orElseThrow()
                 .getKey();
+    }
+
+    private static String flipOldBatch(SimulatedDisk disk) {
+        String name = oldSegment(disk);
         disk.flipBit(name, 4000);
         return "flipped a bit in " + name;
     }
@@ -49,6 +55,48 @@ class DiskTroubleTest extends OneJournalStory {
         c.damageDisk(DiskTroubleTest::flipOldBatch);
 
         cluster.runUntil(() -> bytesCopiedBy(c) > 0, ofSeconds(40));
+    }
+
+    private static String deleteOldSegment(SimulatedDisk disk) {
+        String name = oldSegment(disk);
+        try {
+            disk.delete(name);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return "deleted " + name;
+    }
+
+    @Test
+    void aNodeThatHasLostAFileMendsItAtOnceAndIsNotReadyBefore() {
+        orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+        c.kill();
+        c.damageDisk(DiskTroubleTest::deleteOldSegment);
+        var copies = cluster.network()
+                .hold(sent -> sent.to() == c.id()
+                        && sent.message().getClass().getSimpleName().equals("SomeBatches"));
+        c.start();
+        cluster.runFor(ofSeconds(3));
+        assertThat(c.broker().status().notReady()).containsExactly("mending damaged data from other replicas");
+
+        copies.deliver();
+        cluster.runUntil(() -> c.broker().status().notReady().isEmpty(), ofSeconds(3));
+
+        assertThat(bytesCopiedBy(c)).isPositive();
+    }
+
+    @Test
+    void damageThatCannotBeMendedDoesNotKeepANodeUnreadyForGood() {
+        orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+        for (SimulatedNode node : List.of(a, b, c)) {
+            node.damageDisk(DiskTroubleTest::flipOldBatch);
+        }
+        cluster.await(orders.readVia(a, 0, 1 << 20));
+        cluster.runUntil(() -> !a.broker().status().notReady().isEmpty(), ofSeconds(3));
+
+        cluster.runUntil(() -> a.broker().status().notReady().isEmpty(), ofSeconds(15));
     }
 
     @Test

@@ -123,6 +123,23 @@ final class DiskFaults {
         strike.cluster.startStopped();
     }
 
+    /** Every node is given a fresh copy of its own files, which nobody has flushed, and is soon relying on it. */
+    static void powerCutAllAfterCopy(Strike strike) {
+        // Recovery flushes the log's last file anyway. A restart begins a new one, so that there are others.
+        strike.cluster.killAll();
+        strike.cluster.startStopped();
+        strike.cluster.awaitReady();
+        strike.outlast();
+        strike.cluster.killAll();
+        for (NodeProcess node : strike.cluster.nodes()) {
+            DiskDamage.copy(node.data(), strike.testbed.diskCopy(node));
+            DiskDamage.restore(strike.testbed.diskCopy(node), node.data());
+        }
+        strike.cluster.startStopped();
+        strike.cluster.awaitReady();
+        powerCutAll(strike);
+    }
+
     static void copyDiskAndLetItAge(Strike strike) {
         copyDisk(strike);
         strike.outlast();

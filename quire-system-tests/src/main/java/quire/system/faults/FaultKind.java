@@ -43,6 +43,7 @@ enum FaultKind {
     POWER_CUT_ALL(Limit.QUORUM_LOST, DiskFaults::powerCutAll, OWN_DISKS),
     POWER_CUT_ALL_MID_FLUSH(Limit.QUORUM_LOST, DiskFaults::powerCutAllMidFlush, OWN_DISKS, FLUSH_HOOK),
     POWER_CUT_ALL_ONE_DISK_LOST(Limit.QUORUM_LOST, DiskFaults::powerCutAllOneDiskLost, OWN_DISKS, FLUSH_HOOK),
+    POWER_CUT_ALL_AFTER_COPY(Limit.QUORUM_LOST, DiskFaults::powerCutAllAfterCopy, OWN_DISKS),
 
     OVERLAPPING(Limit.QUORUM_LOST, Combinations::overlapping, NETWORK),
     ROLLING_KILLS(Limit.QUORUM_LOST, Combinations::rollingKills),

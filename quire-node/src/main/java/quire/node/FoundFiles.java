@@ -1,0 +1,80 @@
+package quire.node;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/**
+ * Flushes what a starting node finds in its data folder. If that was only just copied there, from a backup or another
+ * disk, it may be in the page cache alone, and the node is about to vouch for it as flushed.
+ */
+final class FoundFiles {
+    /** Kernels write back within about half a minute. Skipping older files keeps a large store's start short. */
+    private static final Duration RECENT = Duration.ofMinutes(10);
+
+    /** A device serves the flushes that arrive together with one. */
+    private static final int THREADS = 8;
+
+    private record Flush(Path path) implements Callable<Path> {
+        @Override
+        public Path call() throws IOException {
+            try (FileChannel file = FileChannel.open(path, READ)) {
+                file.force(true);
+            }
+            return path;
+        }
+    }
+
+    private FoundFiles() {}
+
+    /** Call it before anything in the folder is locked: closing any descriptor of a file releases its lock. */
+    static void flush(Path data) throws IOException {
+        List<Future<Path>> flushes = new ArrayList<>();
+        try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
+            visit(data, Instant.now().minus(RECENT), path -> flushes.add(threads.submit(new Flush(path))));
+        } catch (NoSuchFileException inUse) {
+            // Files vanish only if another node has the folder, which opening the store will report.
+        }
+        for (Future<Path> flush : flushes) {
+            if (flush.state() == Future.State.FAILED && !(flush.exceptionNow() instanceof NoSuchFileException)) {
+                throw new IOException("flushing " + data + " failed (" + flush.exceptionNow() + "); check the disk");
+            }
+        }
+    }
+
+    private static void visit(Path path, Instant since, Consumer<Path> ifChanged) throws IOException {
+        // Such as a folder that has yet to be made, or lost+found.
+        if (!Files.isReadable(path)) {
+            return;
+        }
+        if (Files.isDirectory(path)) {
+            try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
+                for (Path child : children) {
+                    visit(child, since, ifChanged);
+                }
+            }
+        } else if (!Files.isRegularFile(path)) {
+            return;
+        }
+        // A copy can keep a file's time of modification, but not that of its last change.
+        if (Files.getAttribute(path, "unix:ctime") instanceof FileTime changed
+                && changed.toInstant().isAfter(since)) {
+            ifChanged.accept(path);
+        }
+    }
+}
