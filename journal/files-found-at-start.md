@@ -15,8 +15,9 @@ There were three defects.
 1. **Nobody had flushed the copies.** They were made with `cp`, so they were in the page cache alone, and the power cut
    left them empty. A node flushed only the end of its log, since after a crash that is all that can be in doubt. It is
    tempting to blame the test, but an operator restores a backup or moves to a larger disk in just this way, and the node
-   then says that it has flushed what it hasn't. It now flushes every file in its folder that changed in the last ten
-   minutes, the controller's too, before it opens any (`FoundFiles`). We didn't use `syncfs`, which also waits for
+   then says that it has flushed what it hasn't. It now flushes every file in its folder that changed in the last half
+   hour, the controller's too, before it opens any (`FoundFiles`). Our first guess of ten minutes had no margin: that is how
+   long these machines' kernels wait to write back, and one node lost files 90 s or more after its restore. We didn't use `syncfs`, which also waits for
    whatever else shares the file system.
 2. **Mending began ten seconds late.** The store's audit reported the holes as soon as it opened, before the node had
    registered, and those reports were dropped. The audit repeats every 10 s; node 2 was struck 6 s after the restart.
@@ -27,4 +28,5 @@ There were three defects.
 
 The simulator had missed the first because a copy of a simulated disk is durable at once, and the others because it
 waits for a bad disk to heal by looking at the disk, not at what the node says. `POWER_CUT_ALL_AFTER_COPY` now cuts the
-power soon after every node was given a copy, and `DiskTroubleTest` has the other two.
+power soon after every node was given a copy, and `DiskTroubleTest` has the other two. Without the fix, all five nodes
+lose files in that fault; with it none does, and the campaign above keeps every promise.

@@ -24,8 +24,8 @@ import java.util.function.Consumer;
  * disk, it may be in the page cache alone, and the node is about to vouch for it as flushed.
  */
 final class FoundFiles {
-    /** Kernels write back within about half a minute. Skipping older files keeps a large store's start short. */
-    private static final Duration RECENT = Duration.ofMinutes(10);
+    /** Linux writes back after 30 s, or 10 minutes where so tuned. Skipping older files keeps a large store's start short. */
+    private static final Duration RECENT = Duration.ofMinutes(30);
 
     /** A device serves the flushes that arrive together with one. */
     private static final int THREADS = 8;
