@@ -23,6 +23,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 
 - [one-log-per-node](one-log-per-node.md): one flush for all of a node's journals
 - [padded-flushes](padded-flushes.md): growing, padding or reusing files, and direct I/O
+- [reusing-segments](reusing-segments.md): what even traffic really cost, and reuse and direct I/O in thirty nodes
 - [index-runs-or-rocksdb](index-runs-or-rocksdb.md): why the index is our own
 - [finding-dead-bytes](finding-dead-bytes.md): knowing how live a file is without scanning partitions
 - [pacing-backlog-reads](pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel

@@ -41,3 +41,5 @@ in `benchmarks/storage.py mix DIR --nodes 6 --rate 60000 --retention 5 --seconds
 
 It gained nothing there, where CPU runs out before flushes do, and recovery would have had to search a reused segment's stale
 tail. A machine that is limited by its flushes might still gain. Direct I/O was built only in the benchmark.
+
+**Later**, thirty nodes on one disk were such a machine, and [reuse was taken after all](reusing-segments.md).
