@@ -42,3 +42,40 @@ The logs don't say why. Catching up keeps one request of 1 MiB in flight, which 
 journal grows; it should be pipelined. A 10 s cut of one node at the full rate stalled `quire bench` for all 10 s, which we haven't
 explained. Neither rolling restart gave a figure: our script stopped nodes that `safe-to-stop` hadn't cleared in the first, and in the
 second the first node restarted, whose host was taking 2.5 of its cores, was not ready within three minutes.
+
+## Second attempt: four-core machines
+
+Thirty four-core brokers and fifteen four-core load machines, with default settings and BBR unless stated. This time the hosts took
+little: usually under 0.2 of a core, at times 1.7. We rehearsed on six brokers at the same rate each, where the quiet p99 was 20 ms and
+the mean commit 7 ms. Runs that were stopped early have no verdict; all the others verified every message.
+
+| Zipf | changed | measured | kept up? |
+|---|---|---|---|
+| 0.5 | Standing-delay allowance with a 20 ms target, CUBIC | stopped at 150 s | All but the hottest partition, which got 24 of its 44 MB/s |
+| 0.5 | Allowance fixed at 8 MiB, CUBIC, consumers fetching 8 MB instead of 1 | stopped at 45 s | The same |
+| 0.3 | Defaults; 8 MB fetches from here on | 300 s | Yes. Quiet p99 68 ms |
+| 0.3 | | 45 s | Yes. 98 ms |
+| 0.3 | Event loops never rest | 45 s | Only just: hot p99 5.6 s. 116 ms |
+| 0.3 | CUBIC | 45 s | Yes. 149 ms |
+| 0.5 | | 45 s | It was working off the backlog of its cold start. Hot p99 12.5 s |
+| 0.5 | Balancing by load (ad13b7f); two brokers joined late | stopped at 30 s | No. Both were given the same twenty hottest journals; fixed in 78e018a |
+| 0.5 | The same, all joined in time | 300 s | Yes. 94 ms |
+| 0.3 | Reused segments, 80 connections from each load machine to each broker instead of 32 (4ea1398) | 300 s | Yes. 67 ms |
+| 0.4 | The same | 300 s | Yes. 76 ms |
+| 0.5 | The same | stopped at 90 s | All but the hottest partition |
+
+**It was the network between one pair after all.** We had ruled that out above, with a plain stream on eight-core machines. But while the
+hottest partition was stuck, `ss -ti` on its leader showed megabytes unsent to each follower, round trips of 24 to 50 ms on just those
+links, and a measured bandwidth of 46 to 49 MB/s. Opening our window changed nothing, and nor did giving the journal its leader to
+itself. Every run in which we saw it stuck had the same machine as that leader. A partition can't be split between links, so we stopped there.
+
+**Guesses that gained nothing:** CUBIC, and event loops that don't rest. One run each, and the same build gave 68 and 98 ms, so they
+show only that neither is a large win. Collections took 10 ms every 3.5 s, too little to matter. Reusing segments cut the flusher from
+0.24 to 0.15 of a core.
+
+With 32 connections, one slow broker was enough to fill the five requests in flight that our generator's quiet tenants share, and a few
+messages waited 19 s in the client. The tenants on stock clients, with connections of their own, waited 0.8 s at most.
+
+The failures under this load, repeated, are in [restarts.md](../docs/restarts.md#on-separate-machines). The cut that we couldn't explain
+stalled clients for 3.3 s once the generator looked up leaders as stock clients do. The journal that was down to two replicas is in
+[catch-up-by-partition](catch-up-by-partition.md#outrunning-a-hot-journal).
