@@ -76,3 +76,7 @@ high a rate left 15 GB of segments, and using the oldest first kept all of them 
 
 That limit still caps thirty nodes on this machine. Three copies of 10 s of messages, with the segments that are filling or
 dying, reach it at about 250,000 msgs/s. Probes of 5 s pass at up to 364,000, and holds don't.
+
+**It didn't raise the standard workload's sustained rate.** The searches gave a median of 168,302 against the baseline's
+216,681. Probes now pass at 320,000, so a search overshoots much further, and its holds then step down through the
+aftermath. Whether deleting segments would recover from such an overload sooner than keeping them, we haven't measured.
