@@ -110,6 +110,8 @@ final class StockTenant implements AutoCloseable {
 
     private final class StockPartition extends Partition {
         private final int index;
+        /** The ledger counts them off, but a new leader may answer a later batch before the old one has answered. */
+        private final InOrder acknowledgements = new InOrder();
 
         StockPartition(int id, int index) {
             super(id, Kind.STOCK);
@@ -120,11 +122,13 @@ final class StockTenant implements AutoCloseable {
         void send(long dueNanos, int count) {
             for (int i = 0; i < count; i++) {
                 var value = ByteBuffer.allocate(meter.payloads.size());
-                meter.payloads.put(value, id, offered + i, dueNanos);
+                long sequence = offered + i;
+                meter.payloads.put(value, id, sequence, dueNanos);
                 producer.send(new ProducerRecord<>(topic, index, null, value.array()), (result, failure) -> {
                     long now = System.nanoTime();
                     if (failure == null) {
-                        loop.execute(() -> meter.acknowledged(this, dueNanos, result.offset(), now));
+                        loop.execute(() -> acknowledgements.run(
+                                sequence, () -> meter.acknowledged(this, dueNanos, result.offset(), now)));
                     } else {
                         meter.abort(failure);
                     }
