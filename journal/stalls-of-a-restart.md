@@ -1,7 +1,8 @@
 # Where the time goes when a node stops, dies or returns
 
 The figures are from `bin/failover` on an eight-core virtual machine, with five nodes, 25,000 partitions and 12,000
-messages a second, unless they say otherwise. [docs/restarts.md](../docs/restarts.md) has those for 30 nodes.
+messages a second, unless they say otherwise. [docs/restarts.md](../docs/restarts.md) has later ones for 30 nodes, and
+[clients-that-come-early](clients-that-come-early.md) tells what changed in between.
 
 ## A rolling restart
 Nodes follow each other every 3 to 5 s, so every process in the cluster is new. The stall, for each node restarted:
@@ -55,14 +56,27 @@ The median misses 0.5 s with 30 nodes on one machine, and was 247 ms with five (
 it but the client's own 100 ms between lookups. It is a chain of wake-ups, so it stretches when the machine is short of
 processors, as it was in both runs with 30. The same goes for the time that a node takes to start: 1.2 s with five nodes.
 
-**The stall is not yet flat.** On the shared machine it was 578 ms with 150,000 partitions and 256 ms with 1,000, in runs
+**The stall was not flat at first.** On the shared machine it was 578 ms with 150,000 partitions and 256 ms with 1,000, in runs
 that followed each other while the other work came and went; on the virtual machine, 494 and 415 ms.
 The cluster's own counters are the same at both sizes. What
 does differ is that the dead node's consumers bring 5,000 partitions to new leaders, not 33, and that the load generator
 looks up all its tenants' leaders in one request of up to 2,000 topics, which a waiting write has to share. Its Java
 clients, which ask only about their own topic, stalled 481 and 406 ms at worst, but they write too seldom to prove much.
-I haven't separated the two causes. The next step is to give waiting writes a lookup of their own, on a quiet machine.
+It was the second, and clients' backoff: [the stall is now flat](clients-that-come-early.md).
 
 The controller commits one failover, and then each leader's proposal to drop the dead follower, in 3 to 10 commits
 altogether. The balancer then evened out the survivors, which moved up to eight journals that the dead node never held.
 Journals now [have homes](balancing-leaders.md#homes), and it doesn't.
+
+## The aims that 30 nodes still miss
+**A rolling restart: 118 ms for a node, and 215 ms for all 30, against 100.** A handover is four waits in a row: the old leader's last commit, the
+controller's, the new epoch's, and then the write's own. The slowest of ten journals counts, twice for each node. The worst
+of an earlier run were nearly all a node's first journals after its start, when it loads and links about 250 classes on the way to its first
+acknowledgement. One `switch` that mixed enum constants with patterns was slow to link, and was rewritten. Not
+tried: admitting writes before the new epoch has committed, and rehearsing the front end at start-up.
+
+**A pause or a cut: 1.6 to 1.7 s against 1.5.** That is the 1.5 s of silence, which we keep for the reason above.
+
+**A cut that stalled the generator for all its 10 s** was seen once on separate machines. Forty cuts on one machine didn't
+repeat it, with the generator's lookups rewritten meanwhile. A journal with only two replicas in sync would do just that,
+and one was found in the same runs; but that is a guess.
