@@ -27,6 +27,9 @@ public interface Disk extends AutoCloseable {
     /** Says that these bytes are about to be read, and that those around them are of no interest. */
     default void expectRead(String name, long position, int length) throws IOException {}
 
+    /** Makes the file no longer than this. A power cut may undo it. */
+    void truncate(String name, long length) throws IOException;
+
     void sync(String name) throws IOException;
 
     void syncDirectory() throws IOException;

@@ -163,6 +163,13 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public void truncate(String name, long length) throws IOException {
+        try (OpenFiles.Handle file = open.borrow(name)) {
+            file.channel.truncate(length);
+        }
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         Files.move(directory.resolve(from), directory.resolve(to), StandardCopyOption.ATOMIC_MOVE);
         open.forget(from);

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  */
 final class Housekeeper {
     private final StoreParts parts;
+    private final LogWriter log;
     private final Queue<LogWriter.ClosedSegment> closedSegments;
     private final Contents contents;
     private final SpaceGauge gauge;
@@ -27,6 +28,7 @@ final class Housekeeper {
     Housekeeper(
             StoreParts parts, LogWriter log, Reserve reserve, SortedMap<String, Long> listing, RandomGenerator random) {
         this.parts = parts;
+        this.log = log;
         this.closedSegments = log.closedSegments();
         this.contents = new Contents(parts, listing);
         this.gauge = new SpaceGauge(parts, reserve, contents);
@@ -67,6 +69,9 @@ final class Housekeeper {
             gauge.measure(outlook.flushedAddress());
             gauge.adjustReserve();
             parts.spares().tick(outlook, gauge.bytesUntilLow(outlook.flushedAddress()));
+            if (parts.spares().shedEarlierLives(outlook) instanceof DataFile open) {
+                parts.health().onEngine(() -> log.closeSegmentIfItIs(open));
+            }
             writeContents();
             reclaimer.tick(outlook);
             scrubber.tick(outlook);

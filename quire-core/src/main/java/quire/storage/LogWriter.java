@@ -158,6 +158,12 @@ final class LogWriter {
         }
     }
 
+    void closeSegmentIfItIs(DataFile file) {
+        if (segment == file) {
+            closeSegment();
+        }
+    }
+
     /** Lets the space of a segment be freed without waiting for traffic to fill it. */
     void closeSegmentIfMostlyDead(long deadBytes) {
         if (segment != null

@@ -149,6 +149,11 @@ final class Reserve implements Disk {
     }
 
     @Override
+    public void truncate(String name, long length) throws IOException {
+        disk.truncate(name, length);
+    }
+
+    @Override
     public void rename(String from, String to) throws IOException {
         disk.rename(from, to);
     }

@@ -1,9 +1,12 @@
 package quire.storage;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
@@ -112,6 +115,39 @@ final class SpareSegments {
             // On a quiet node nothing else would make the deletion durable.
             disk.syncDirectory();
         }
+    }
+
+    /**
+     * A quiet log may never fill the reused file that it has, and expired data would stay in the rest. Cuts that off the
+     * closed segments, and returns the open one if it should be closed for the same.
+     */
+    @Nullable
+    DataFile shedEarlierLives(Outlook outlook) throws IOException {
+        DataFile open = null;
+        for (DataFile segment : outlook.nowMillis() < busyUntilMillis ? List.<DataFile>of() : mostlyUnfilled()) {
+            if (!outlook.isClosed(segment)) {
+                open = segment;
+                continue;
+            }
+            try {
+                disk.truncate(segment.name(), segment.length() + LogRecord.HEADER_BYTES);
+            } catch (NoSuchFileException lost) {
+                // The scrubber reports that.
+            }
+            synchronized (this) {
+                unfilled.remove(segment);
+            }
+        }
+        return open;
+    }
+
+    private synchronized List<DataFile> mostlyUnfilled() {
+        return unfilled.entrySet().stream()
+                .filter(entry -> entry.getValue() - entry.getKey().length() > segmentBytes / 8)
+                .map(Map.Entry::getKey)
+                .filter(segment -> !segment.isDamaged() && files.holding(segment.address()) == segment)
+                .sorted(Comparator.comparingLong(DataFile::address))
+                .toList();
     }
 
     private synchronized @Nullable Spare take() {

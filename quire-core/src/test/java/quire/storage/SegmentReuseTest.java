@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.storage.Store.Space;
 
 class SegmentReuseTest {
@@ -32,6 +34,25 @@ class SegmentReuseTest {
         workload.settle();
         assertThat(spares()).isEmpty();
         workload.checkEverything();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatFallsQuietInAReusedFileGivesUpTheRestOfIt(boolean restarts) throws IOException {
+        leaveSpares();
+        beginSegment();
+        produce(5);
+        String reused = lastSegment();
+        if (restarts) {
+            workload.crashAndCheck();
+        }
+
+        workload.settle();
+
+        assertThat(workload.disk().list().getOrDefault(reused, 0L)).isLessThan(SEGMENT_BYTES / 8);
+        workload.crashAndCheck();
+        produce(5);
+        workload.crashAndCheck();
     }
 
     @Test

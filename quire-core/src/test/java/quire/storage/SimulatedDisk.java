@@ -146,6 +146,7 @@ public final class SimulatedDisk implements Disk {
         files.getOrDefault(name, new Inode()).unreadablePosition = position;
     }
 
+    @Override
     public synchronized void truncate(String name, long length) {
         Inode file = files.getOrDefault(name, new Inode());
         file.cached.cut((int) length);
