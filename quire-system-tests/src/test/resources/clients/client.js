@@ -36,7 +36,10 @@ async function run(consumer) {
 async function consume() {
   const group = { groupId: topic }
   const consumer = impatient ? wrappers.consumer(config, group, run) : new Kafka(config).consumer(group)
-  process.on('SIGTERM', () => consumer.disconnect().then(() => process.exit(0)))
+  let leaving
+  const leave = () => (leaving ??= consumer.disconnect().then(() => process.exit(0)))
+  // kafkajs never stops if told to while it replaces its fetchers, after a change of nodes. It starts no fetch then.
+  process.on('SIGTERM', () => (impatient ? leave() : consumer.on(consumer.events.FETCH_START, leave)))
   if (!impatient) await run(consumer)
 }
 
