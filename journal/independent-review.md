@@ -1,7 +1,8 @@
 # An independent check of the promises
 
 Done by someone who wrote neither the broker nor the fault test: list what the design, the interface and the documents
-promise, see whether the checker would notice each being broken, and then run it.
+promise, see whether the checker would notice each being broken, and then run it. It was done twice. The
+[second review](#the-second-review) followed segment reuse, the faster restart, pipelined catch-up and balancing by load.
 
 ## The promises against the checker
 
@@ -13,7 +14,8 @@ promise, see whether the checker would notice each being broken, and then run it
 | Metadata lists who is truly in sync | **Gap**, closed for a killed node. Not checked for one that is catching up. |
 | Writes resume in 10 s, or 60 s; SIGTERM; a returning node catches up before it votes or answers | Covered. |
 | Safety doesn't rest on clocks | Only by hand, below. |
-| Offsets by timestamp, DeleteRecords, deleted and reused topic names, authentication | Not in the recorded workload, so not checked under real faults. |
+| Offsets by timestamp, DeleteRecords, deleted and reused topic names | **Gap**, closed in the second review by `--thorough`. |
+| Authentication, quotas, group offsets of a reused name, `accept-loss` | Not in the recorded workload, so not checked under random faults. |
 | Flat cost, quick restarts, quiet tenants | Benchmarks, not this test. |
 
 ## Separate machines
@@ -61,3 +63,65 @@ virtual machine, itself shared with other campaigns, kept the limit: 9.5 s and 6
 Two cores alone were enough to fail. Over the three power cuts of `FaultTest`, compilers took 178 of 406 s of CPU, and
 cold starts 42 and 53 s. With only the quick compiler it was 20 of 116 s, and 12 and 15 s, so
 [the launcher now chooses that](less-inlining.md) on two cores. No limit, wait, load or seed was changed.
+
+## The second review
+It found [one loss of acknowledged messages](files-found-at-start.md), with three causes, which `50cc880` and `28df893`
+fixed. No limit, wait, load or seed was changed. All campaigns had `--thorough`, but for those of a single fault.
+
+### Separate machines
+Four-core virtual machines with a 1 GiB heap, and the clients on another. Beside `bin/faults record --partitions 100`,
+`quire bench --partitions 5000` wrote 20 or 30 MB/s that expired within seconds, so that segments were being reused
+whenever the power went. It checks its own messages. The disks were not slowed, unlike in the first review.
+
+| Commit | Run | Faults | Acknowledged: recorder; bench | Result |
+|---|---|---|---|---|
+| `91282ab` | 6 nodes, 8 minutes | Power cut to one node 5 times and to all 6 times, some while starting | 761,907; 14.7 M | All kept. Longest stall 2.1 s; 5.3 s after all. |
+| `d304af8` | 5 nodes, 32 minutes | 48 drawn at random: 14 power cuts (5 repeated while starting), 8 kills (5 repeated), 6 clean restarts, 8 pauses, 12 network cuts | 3,696,521; 38.4 M | All kept. Longest stall 3.5 s. |
+| `28df893`, the last round | 6 nodes, 14 minutes | 20: power cut to one node 6 times and to all 4 times (once repeated while starting, once soon after all were killed and their files copied), 2 kills, 2 clean restarts, 2 pauses, 3 network cuts | 1,491,973; 26.1 M | All kept. Longest stall 3.0 s; 5.0 s after all. |
+
+### Does it level off?
+The 32-minute run, with quiet topics kept 5 minutes, on the node that was never restarted:
+
+| Minutes | 0-4 | 4-8 | 8-12 | 12-16 | 16-20 | 20-24 | 24-28 | 28-32 |
+|---|---|---|---|---|---|---|---|---|
+| Resident memory, highest, MiB | 588 | 702 | 769 | 957 | 1,036 | 1,038 | 798 | 854 |
+| Open files and sockets, highest | 238 | 245 | 249 | 248 | 253 | 251 | 261 | 267 |
+| Threads, highest | 70 | 69 | 69 | 72 | 70 | 71 | 71 | 70 |
+| Disk, mean, MiB | 454 | 699 | 757 | 773 | 871 | 853 | 904 | 962 |
+
+Threads are level, and open files nearly so. **Memory and disk were not quite level**, and the workload isn't either: it
+adds a topic every second, and every few seconds a new producer writes to each partition.
+
+- **Memory.** From minute 21 we forced a collection every 150 s, which is why resident memory falls. The live heap went from
+  68 to 88 MiB in ten minutes, 14 of those 20 MiB in arrays of longs, which is how producers are kept. The restarted nodes
+  ended at 1,033 to 1,295 MiB resident. Producers are capped by the heap's size, but this run didn't reach the cap. So we ran
+  three nodes with `--heap 256m --partitions 2000` through 170 pauses, with a collection each minute. They reached it in three
+  minutes, and for the next eleven one stayed at 127,000-137,000 producers, 42-47 MiB live, and 402-433 MiB resident.
+- **Disk.** In the last 24 minutes it grew by 205 MiB while the cluster took about 29 GB. The other four nodes' means stayed
+  between 837 and 1,161 MiB. Dead bytes may reach 768 MiB before they are split out, so this is within the design, but the run
+  was too short to show the plateau.
+
+### Campaigns on one machine
+On eight-core virtual machines, with three, five and seven nodes. Those of disk faults had 4,000 to 6,000 hot messages a
+second, kept 3 s, so that segments were reused.
+
+| Commit | Faults | Broken | Longest stall; after a lost quorum |
+|---|---|---|---|
+| `91282ab` | 84, with all 39 kinds | **The loss**, in one campaign of three | 3.1 s; 6.8 s in the other two |
+| `d304af8`, before the fix | 152, with all 39 kinds | Nothing | 3.5 s; 7.4 s |
+| The fix, just before it landed | The failing campaign's 20, with the same seed | Nothing | 0.9 s; 3.6 s |
+| `28df893`, the last round | 356: 186 with all 40 kinds, and the 170 pauses above | Nothing | 4.5 s; 11.0 s |
+
+The simulator passed 20,000 new seeds at `d304af8`, 20,000 with the fix, and 25,000 at `28df893`, where all 12 planted bugs
+were caught (compiled with `javac`, since those machines couldn't run Maven).
+
+Two checks had been changed by others, and are as strict as before: the test of a new replica that meets damage, which was
+mirrored because a follower is now asked first, and the generator's matching of acknowledgements that come out of order.
+
+### Left open
+- One benchmark search under overload, on 30 nodes at `5bb5b80`, counted 3 misplaced messages among 29.8 M. That matching is
+  the likely cause, but it was not reproduced. The three runs above counted none among 79 M.
+- If a topic is deleted while a group coordinator is loading, the library logs two errors with stack traces. Offsets carry
+  their topic's id, so those left behind should not be served, but the recorder doesn't check that.
+- `safe-to-stop` counts a replica that is being mended as in sync. `quire health` and `/health/ready` say that it is mending.
+- The review had at most seven nodes, no overload and no clock jumps.
