@@ -77,7 +77,8 @@ whenever the power went. It checks its own messages. The disks were not slowed, 
 |---|---|---|---|---|
 | `91282ab` | 6 nodes, 8 minutes | Power cut to one node 5 times and to all 6 times, some while starting | 761,907; 14.7 M | All kept. Longest stall 2.1 s; 5.3 s after all. |
 | `d304af8` | 5 nodes, 32 minutes | 48 drawn at random: 14 power cuts (5 repeated while starting), 8 kills (5 repeated), 6 clean restarts, 8 pauses, 12 network cuts | 3,696,521; 38.4 M | All kept. Longest stall 3.5 s. |
-| `28df893`, the last round | 6 nodes, 14 minutes | 20: power cut to one node 6 times and to all 4 times (once repeated while starting, once soon after all were killed and their files copied), 2 kills, 2 clean restarts, 2 pauses, 3 network cuts | 1,491,973; 26.1 M | All kept. Longest stall 3.0 s; 5.0 s after all. |
+| `28df893` | 6 nodes, 14 minutes | 20: power cut to one node 6 times and to all 4 times (once repeated while starting, once soon after all were killed and their files copied), 2 kills, 2 clean restarts, 2 pauses, 3 network cuts | 1,491,973; 26.1 M | All kept. Longest stall 3.0 s; 5.0 s after all. |
+| `5d0c791`, the last round, after a quiet log began to truncate reused files | 6 nodes, 3 minutes; the bench stopped halfway, so that the log fell quiet | Power cut to one node twice and to all twice | 267,477; 2.6 M | All kept. Longest stall 1.9 s; 4.1 s after all. |
 
 ### Does it level off?
 The 32-minute run, with quiet topics kept 5 minutes, on the node that was never restarted:
@@ -110,17 +111,18 @@ second, kept 3 s, so that segments were reused.
 | `91282ab` | 84, with all 39 kinds | **The loss**, in one campaign of three | 3.1 s; 6.8 s in the other two |
 | `d304af8`, before the fix | 152, with all 39 kinds | Nothing | 3.5 s; 7.4 s |
 | The fix, just before it landed | The failing campaign's 20, with the same seed | Nothing | 0.9 s; 3.6 s |
-| `28df893`, the last round | 356: 186 with all 40 kinds, and the 170 pauses above | Nothing | 4.5 s; 11.0 s |
+| `28df893` | 356: 186 with all 40 kinds, and the 170 pauses above | Nothing | 4.5 s; 11.0 s |
+| `5d0c791`, the last round | 30, of 14 kinds, mostly of disks | Nothing | 3.0 s; 5.5 s |
 
 The simulator passed 20,000 new seeds at `d304af8`, 20,000 with the fix, and 25,000 at `28df893`, where all 12 planted bugs
-were caught (compiled with `javac`, since those machines couldn't run Maven).
+were caught (compiled with `javac`, since those machines had no Maven repository). It passed 15,000 more at `5d0c791`.
 
 Two checks had been changed by others, and are as strict as before: the test of a new replica that meets damage, which was
 mirrored because a follower is now asked first, and the generator's matching of acknowledgements that come out of order.
 
 ### Left open
 - One benchmark search under overload, on 30 nodes at `5bb5b80`, counted 3 misplaced messages among 29.8 M. That matching is
-  the likely cause, but it was not reproduced. The three runs above counted none among 79 M.
+  the likely cause, but it was not reproduced. The runs above counted none among 81 M.
 - If a topic is deleted while a group coordinator is loading, the library logs two errors with stack traces. Offsets carry
   their topic's id, so those left behind should not be served, but the recorder doesn't check that.
 - `safe-to-stop` counts a replica that is being mended as in sync. `quire health` and `/health/ready` say that it is mending.
