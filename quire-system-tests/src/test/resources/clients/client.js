@@ -39,7 +39,9 @@ async function consume() {
   let leaving
   const leave = () => (leaving ??= consumer.disconnect().then(() => process.exit(0)))
   // kafkajs never stops if told to while it replaces its fetchers, after a change of nodes. It starts no fetch then.
-  process.on('SIGTERM', () => (impatient ? leave() : consumer.on(consumer.events.FETCH_START, leave)))
+  // It must not be told within the event, though: the fetchers that it has yet to start would spin for ever.
+  const leaveSoon = () => setImmediate(leave)
+  process.on('SIGTERM', () => (impatient ? leave() : consumer.on(consumer.events.FETCH_START, leaveSoon)))
   if (!impatient) await run(consumer)
 }
 
