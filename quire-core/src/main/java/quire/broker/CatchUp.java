@@ -69,9 +69,7 @@ final class CatchUp {
             return;
         }
         if (target != null) {
-            if (puller.mayPull()) {
-                puller.pull(node.catchUpBudget().grantReplies(journal.id(), throttled));
-            }
+            puller.pull(() -> node.catchUpBudget().grantReplies(journal.id(), throttled));
         } else if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
             ticksUntilAsking = PATIENCE_TICKS;
             node.send(

@@ -2,6 +2,7 @@ package quire.broker;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.CopyMessage.SomeBatches;
 import quire.broker.CopyMessage.WantBatches;
@@ -37,7 +38,7 @@ final class RangePuller {
     }
 
     /** Whether it lacks something, has no request out, and has someone to ask and a disk to take it. */
-    boolean mayPull() {
+    private boolean mayPull() {
         return asked == null
                 && !wanted.isEmpty()
                 && !node.isDiskFull()
@@ -45,15 +46,19 @@ final class RangePuller {
                 && !journal.otherRunningReplicas().isEmpty();
     }
 
-    /** Asks for more, if it may. */
-    void pull(int replies) {
+    /**
+     * Asks for more, if it may.
+     *
+     * @param grant gives the number of replies to ask for; called only if a request goes out
+     */
+    void pull(IntSupplier grant) {
         if (!mayPull()) {
             return;
         }
         List<Integer> sources = journal.otherRunningReplicas();
         List<OffsetRange> ranges = wanted.stream().limit(RANGES_PER_REQUEST).toList();
         asked = new WantBatches(
-                journal.id(), journal.row().lossEpoch(), node.nextRequestId(), replies, position, ranges);
+                journal.id(), journal.row().lossEpoch(), node.nextRequestId(), grant.getAsInt(), position, ranges);
         waitedTicks = 0;
         node.send(sources.get(sourceChoice % sources.size()), asked);
     }

@@ -9,7 +9,7 @@ import quire.model.Ticks;
 /** Mends what the store finds damaged in one replica, by copying it from another, whatever role this one has. */
 final class Repairs {
     private static final Logger LOG = LoggerFactory.getLogger(Repairs.class);
-    private static final int REQUESTS_AT_ONCE = 1;
+    private static final int REPLIES_PER_REQUEST = 1;
     private static final int HOPEFUL_TICKS = 10 * Ticks.PER_SECOND;
 
     private final HostedJournal journal;
@@ -40,7 +40,7 @@ final class Repairs {
                     journal.id());
         }
         puller.want(List.of(range), journal.replica().committedEnd());
-        puller.pull(REQUESTS_AT_ONCE);
+        puller.pull(() -> REPLIES_PER_REQUEST);
         writeOff.onDamaged(range);
     }
 
@@ -49,7 +49,7 @@ final class Repairs {
         boolean helped = puller.onBatches(batches) >= 0;
         if (helped) {
             ticksWithoutHelp = 0;
-            puller.pull(REQUESTS_AT_ONCE);
+            puller.pull(() -> REPLIES_PER_REQUEST);
         }
         return helped;
     }
@@ -58,7 +58,7 @@ final class Repairs {
         if (areUnderWay()) {
             ticksWithoutHelp++;
             puller.tick();
-            puller.pull(REQUESTS_AT_ONCE);
+            puller.pull(() -> REPLIES_PER_REQUEST);
         }
     }
 }
