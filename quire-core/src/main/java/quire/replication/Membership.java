@@ -1,7 +1,6 @@
 package quire.replication;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,20 +19,7 @@ final class Membership {
     private static final int MAX_LAG_TICKS = Ticks.ofMillis(1200);
 
     private static final int MAX_SILENT_TICKS = Ticks.ofMillis(2000);
-    /** The most that commits are made to wait for a follower that can't draw level by itself, and after how long. */
-    private static final int TRAIL_TICKS = Ticks.ofMillis(500);
-
-    private static final int TRAILING_PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
-
     private static final int REPEAT_TICKS = 5;
-    /** A new process is slow at first. It warms up by following, so let it do that before commits wait for it. */
-    private static final int TRIAL_TICKS = Ticks.PER_SECOND;
-
-    private static final int FIRST_HOLD_TICKS = Ticks.PER_SECOND;
-    private static final int MAX_HOLD_TICKS = 30 * Ticks.PER_SECOND;
-
-    /** Keeps a replica that stalled the journal from stalling it again at once. */
-    private record Hold(long untilTick, int ticks) {}
 
     private final InSyncSet set;
     private final Progress own;
@@ -41,12 +27,8 @@ final class Membership {
     private final JournalLog log;
     private final long epochStartEnd;
     private final Surroundings node;
-    private final Map<Member, Hold> holds = new HashMap<>();
+    private final Probation probation;
     private long tick;
-
-    /** The committed end at each of the last few ticks. */
-    private final long[] committedEnds = new long[TRAIL_TICKS];
-
     private @Nullable JournalRequest lastRequest;
     private long lastRequestTick;
 
@@ -57,6 +39,7 @@ final class Membership {
         this.log = log;
         this.epochStartEnd = log.end();
         this.node = node;
+        this.probation = new Probation(log, epochStartEnd);
     }
 
     /** Null if that incarnation isn't running. */
@@ -83,25 +66,9 @@ final class Membership {
             }
             progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
         }
-        for (FollowerFeed feed : feeds.values()) {
-            if (set.awaited().contains(feed.progress.member)) {
-                feed.progress.trailingTicks = 0;
-            } else if (isTrailing(feed)) {
-                feed.progress.trailingTicks++;
-            }
-        }
+        feeds.values().forEach(feed -> probation.observe(feed, set.awaited().contains(feed.progress.member)));
         review(topology);
-        System.arraycopy(committedEnds, 0, committedEnds, 1, TRAIL_TICKS - 1);
-        committedEnds[0] = log.committedEnd();
-    }
-
-    /** Close behind, and taking entries as fast as its link allows. */
-    private boolean isTrailing(FollowerFeed feed) {
-        return !feed.hasSentEverything() && hasReached(feed, committedEnds[TRAIL_TICKS - 1]);
-    }
-
-    private boolean hasReached(FollowerFeed feed, long end) {
-        return feed.progress.flushedEnd >= Math.max(epochStartEnd, end);
+        probation.markCommittedEnd();
     }
 
     void review(Topology topology) {
@@ -111,16 +78,10 @@ final class Membership {
             request(new JournalRequest.Resign(set.row().id(), set.row().epoch(), JournalRow.NOBODY, true));
             return;
         }
-        set.stopJoining(member -> !isSound(progressOf(member), topology)).forEach(this::holdBack);
-        boolean shortHanded =
-                agreed.stream().filter(progress -> !isLagging(progress)).count() < JournalRow.MIN_COPIES;
+        set.stopJoining(member -> !isSound(progressOf(member), topology))
+                .forEach(member -> probation.holdBack(member, tick));
         if (node.hearsController()) {
-            feeds.values().stream()
-                    .filter(feed -> mayJoin(feed, topology, shortHanded))
-                    .forEach(feed -> {
-                        feed.progress.forgive();
-                        set.startJoining(feed.progress.member);
-                    });
+            admitJoiners(agreed, topology);
         }
         List<Member> wanted = wanted(topology);
         // Repeating the agreed set withdraws an open proposal.
@@ -142,21 +103,21 @@ final class Membership {
         return cutOff || ((own.diskFull || isLagging(own)) && healthy >= JournalRow.MIN_COPIES);
     }
 
-    private boolean mayJoin(FollowerFeed feed, Topology topology, boolean shortHanded) {
-        Progress progress = feed.progress;
-        boolean level = feed.hasSentEverything() && hasReached(feed, committedEnds[0]);
-        // A journal that fills its links leaves a follower nothing to gain with, until commits wait for that one too.
-        boolean outrun = progress.trailingTicks >= TRAILING_PATIENCE_TICKS && isTrailing(feed);
-        if (set.awaited().contains(progress.member) || !(level || outrun)) {
-            return false;
+    /** A journal that can't commit without a follower takes it as soon as it has caught up. */
+    private void admitJoiners(List<Progress> agreed, Topology topology) {
+        boolean shortHanded =
+                agreed.stream().filter(progress -> !isLagging(progress)).count() < JournalRow.MIN_COPIES;
+        for (FollowerFeed feed : feeds.values()) {
+            Progress progress = feed.progress;
+            if (set.awaited().contains(progress.member) || !probation.hasCaughtUp(feed)) {
+                continue;
+            }
+            probation.startTrial(progress, tick);
+            if (shortHanded || (probation.isOver(feed, tick) && isOnDuty(progress, topology) && !progress.diskFull)) {
+                progress.forgive();
+                set.startJoining(progress.member);
+            }
         }
-        progress.firstLevelTick = Math.min(progress.firstLevelTick, tick);
-        Hold hold = holds.get(progress.member);
-        return shortHanded
-                || ((outrun || tick >= progress.firstLevelTick + TRIAL_TICKS)
-                        && isOnDuty(progress, topology)
-                        && !progress.diskFull
-                        && (hold == null || tick >= hold.untilTick()));
     }
 
     /** The sound members and level joiners, made up to two if need be; or the agreed set if there aren't two. */
@@ -170,7 +131,7 @@ final class Membership {
                 continue;
             }
             if (isLagging(progress)) {
-                holdBack(progress.member);
+                probation.holdBack(progress.member, tick);
             } else if (isOnDuty(progress, topology) && (!progress.diskFull || own.diskFull)) {
                 wanted.add(progress.member);
             } else {
@@ -188,15 +149,6 @@ final class Membership {
 
     private boolean isSound(@Nullable Progress progress, Topology topology) {
         return progress != null && !isLagging(progress) && topology.isRunning(progress.member);
-    }
-
-    private void holdBack(Member member) {
-        Hold last = holds.get(member);
-        if (last == null || tick >= last.untilTick()) {
-            boolean relapse = last != null && tick < last.untilTick() + MAX_HOLD_TICKS;
-            int ticks = last != null && relapse ? Math.min(2 * last.ticks(), MAX_HOLD_TICKS) : FIRST_HOLD_TICKS;
-            holds.put(member, new Hold(tick + ticks, ticks));
-        }
     }
 
     private static boolean isLagging(Progress progress) {

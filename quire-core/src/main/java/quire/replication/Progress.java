@@ -15,8 +15,8 @@ final class Progress {
     /** Ticks for which it has been close behind commits that don't wait for it, but unable to draw level. */
     int trailingTicks;
 
-    /** When it first had all that was committed, while outside the in-sync set. */
-    long firstLevelTick = Long.MAX_VALUE;
+    /** When it first caught up, while outside the in-sync set. */
+    long trialStartTick = Long.MAX_VALUE;
 
     private long owedEnd;
     private long owedRound;
