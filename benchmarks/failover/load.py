@@ -20,7 +20,8 @@ class Load:
         self.log = cluster.folder / "bench.log"
         # A consumer waits on a paused node for its whole timeout, and its messages must outlast that.
         pausing = any(event.startswith(("pause", "cut")) for event in options.event)
-        retention = ["--hot-retention", f"{options.request_timeout + 15}s"] if pausing else []
+        lengthen = pausing and "--hot-retention" not in options.bench
+        retention = ["--hot-retention", f"{options.request_timeout + 15}s"] if lengthen else []
         self.process = subprocess.Popen(
             [options.quire, "bench", "--bootstrap", cluster.bootstrap, "--partitions", str(options.partitions),
              "--rate", str(options.rate), "--warmup", f"{options.warmup}s", "--duration", "600m",

@@ -1,10 +1,8 @@
 package quire.controller;
 
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -35,7 +33,7 @@ final class ActiveController {
     private static final int PING_TICKS = 2;
     private static final int BALANCE_TICKS = Ticks.PER_SECOND;
 
-    private record From<T>(Member member, T message) {}
+    private record Greeting(Member member, Hello hello) {}
 
     private final ControllerConfig config;
     private final long term;
@@ -47,8 +45,8 @@ final class ActiveController {
     private final FailureDetector detector;
     private final Elections elections;
     private final Balancing balancing;
-    private final Map<Integer, From<Hello>> hellos = new TreeMap<>();
-    private final Set<From<JournalRequest>> journalRequests = new LinkedHashSet<>();
+    private final Map<Integer, Greeting> hellos = new TreeMap<>();
+    private final JournalRequests journalRequests = new JournalRequests();
     private final AdminQueue adminRequests = new AdminQueue();
     private final NameReuse nameReuse;
     private long tick;
@@ -95,7 +93,7 @@ final class ActiveController {
         NodeInfo node = state.topology().node(from.node());
         if (node == null || !node.member().equals(from)) {
             if (message instanceof Hello hello && (hello.clusterId() == 0 || hello.clusterId() == clusterId)) {
-                hellos.put(from.node(), new From<>(from, hello));
+                hellos.put(from.node(), new Greeting(from, hello));
                 decideSoon();
             }
             return;
@@ -114,8 +112,10 @@ final class ActiveController {
                 }
             }
             case AboutJournal(JournalRequest request) -> {
-                journalRequests.add(new From<>(from, request));
-                decideSoon();
+                journalRequests.add(from, request, state.topology());
+                if (journalRequests.isDue()) {
+                    decideSoon();
+                }
             }
             case AdminRequest request -> {
                 adminRequests.add(from, request);
@@ -136,6 +136,7 @@ final class ActiveController {
     void tick() {
         detector.tick();
         adminRequests.tick();
+        journalRequests.tick();
         if (tick % PING_TICKS == 0) {
             for (int node : state.topology().nodes().keySet()) {
                 network.send(node, new Ping(clusterId, term, state.version(), balancing.relief(node)));
@@ -174,8 +175,10 @@ final class ActiveController {
             draft.add(new Change.Founded(clusterId));
         }
         decideLiveness(draft);
-        journalRequests.forEach(request -> elections.handle(request.member(), request.message(), draft));
-        journalRequests.clear();
+        // A follower that has asked to join may be needed if a node has just been lost.
+        if (journalRequests.isDue() || !draft.changes().isEmpty()) {
+            journalRequests.takeAll().forEach(asked -> elections.handle(asked.member(), asked.request(), draft));
+        }
         elections.fillVacancies(draft);
         if (balanceDue) {
             balanceDue = false;
@@ -186,7 +189,7 @@ final class ActiveController {
     }
 
     private void decideLiveness(Draft draft) {
-        hellos.values().forEach(hello -> register(hello.member(), hello.message(), draft));
+        hellos.values().forEach(greeting -> register(greeting.member(), greeting.hello(), draft));
         hellos.clear();
         for (NodeInfo node : detector.verdicts(draft.nodes())) {
             if (node.liveness() == NodeInfo.Liveness.LIVE) {
@@ -223,7 +226,9 @@ final class ActiveController {
         if (draft.nodes().stream().anyMatch(node -> node.liveness() == NodeInfo.Liveness.STOPPING)) {
             return;
         }
-        for (Yield request : balancing.plan(draft)) {
+        List<Yield> yields = balancing.plan(draft);
+        journalRequests.expect(yields);
+        for (Yield request : yields) {
             network.send(draft.topology().journal(request.journal()).leader(), request);
         }
     }
