@@ -1,0 +1,219 @@
+package quire.kafka.fetch;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Location;
+import quire.kafka.cluster.PartitionRef;
+import quire.kafka.net.Exchange;
+import quire.kafka.quota.ConnectionAllowance;
+import quire.model.Topic;
+
+/** What one {@link Poll} would say if it answered now: a {@link Portion} for each cursor that has news or an error. */
+final class Draft {
+    /** How long an early cursor, one that came before this node began to serve its journal, waits for that. */
+    static final int EARLY_MILLIS = 300;
+
+    private final Session session;
+    private final Harvest harvest;
+    private final boolean full;
+    private final List<Portion> portions = new ArrayList<>(1);
+    /** Those whose partition seems unknown, or whose offset seems out of range. */
+    private final List<Portion> doubtful = new ArrayList<>(0);
+
+    private final List<Cursor> early = new ArrayList<>(0);
+    private boolean refusesAny;
+
+    /** @param full whether the reply must list every partition, rather than only those with news */
+    Draft(Session session, Harvest harvest, boolean full) {
+        this.session = session;
+        this.harvest = harvest;
+        this.full = full;
+    }
+
+    boolean refusesAny() {
+        return refusesAny;
+    }
+
+    boolean hasDoubts() {
+        return !doubtful.isEmpty();
+    }
+
+    boolean hasEarlyCursors() {
+        return !early.isEmpty();
+    }
+
+    void examineQueuedCursors() {
+        for (Cursor cursor; (cursor = session.nextQueued()) != null; ) {
+            examine(cursor);
+        }
+    }
+
+    /** Has the next look try again for the records that there was no memory for. */
+    void queueCursorsAgain() {
+        portions.forEach(portion -> session.enqueue(portion.cursor));
+    }
+
+    private void examine(Cursor cursor) {
+        if (cursor.portion != null && cursor.portion.error != Errors.NONE) {
+            return;
+        }
+        if (cursor.leaderInDoubt) {
+            cursor.leaderInDoubt = false;
+            fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+            return;
+        }
+        switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {
+            case Location.Here here -> examine(cursor, here);
+            case Location.Elsewhere(Errors error)
+            when error == Errors.NOT_LEADER_OR_FOLLOWER && waitsForTakeover(cursor) -> early.add(cursor);
+            case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
+            case Location.Unknown _ -> doubtful.add(portionOf(cursor));
+        }
+    }
+
+    /**
+     * A consumer that follows a hint is often here before the new epoch has committed. A refusal could name no newer
+     * leader, so each of the journal's consumers would back off and ask for metadata.
+     */
+    private boolean waitsForTakeover(Cursor cursor) {
+        Topic topic = session.directory.topicIfElectedHere(cursor.partition);
+        if (topic == null) {
+            return false;
+        }
+        if (cursor.watch == null) {
+            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EARLY_MILLIS);
+            session.watches.attach(cursor, topic, cursor.partition.index());
+        }
+        return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
+    }
+
+    private void examine(Cursor cursor, Location.Here here) {
+        cursor.earlyUntilNanos = 0;
+        session.watches.attach(cursor, here.topic(), here.index()).arm();
+        // If the leadership or the topic has changed since it was located, that news is still in the mailbox.
+        long start = here.startOffset();
+        long next = here.nextOffset();
+        boolean noNews = cursor.offset == next && next == cursor.toldNextOffset && start == cursor.toldStartOffset;
+        if (noNews && !full && cursor.portion == null) {
+            return;
+        }
+        Portion portion = portionOf(cursor);
+        portion.startOffset = start;
+        portion.nextOffset = next;
+        if (portion.readOffset < start || portion.readOffset > next) {
+            doubtful.add(portion);
+        } else if (portion.readOffset < next) {
+            harvest.gather(portion, here);
+        }
+    }
+
+    private Portion portionOf(Cursor cursor) {
+        if (cursor.portion == null) {
+            cursor.portion = new Portion(cursor);
+            portions.add(cursor.portion);
+        }
+        return cursor.portion;
+    }
+
+    /**
+     * "No such topic" and "out of range" make a consumer give up its place, so a stale node must say neither. Nothing may
+     * be examined until the answer has been given to {@link #settleDoubts}.
+     */
+    CompletableFuture<List<Location>> askAboutDoubts(Executor loop) {
+        var questions = doubtful.stream()
+                .map(portion -> new Directory.Question(portion.cursor.partition, portion.cursor.leaderEpoch))
+                .toList();
+        return session.directory.locateForCertain(questions, loop);
+    }
+
+    void settleDoubts(List<Location> locations) {
+        for (int i = 0; i < doubtful.size(); i++) {
+            settle(doubtful.get(i), locations.get(i));
+        }
+        doubtful.clear();
+    }
+
+    private void settle(Portion portion, Location location) {
+        if (!(location instanceof Location.Here here)) {
+            fail(portion, location.error());
+        } else if (portion.cursor.offset < here.startOffset() || portion.cursor.offset > here.nextOffset()) {
+            fail(portion, Errors.OFFSET_OUT_OF_RANGE);
+        } else {
+            session.enqueue(portion.cursor);
+        }
+    }
+
+    private void fail(Portion portion, Errors error) {
+        portion.error = error;
+        portion.discardRecords();
+        portion.startOffset = -1;
+        portion.nextOffset = -1;
+        refusesAny = true;
+    }
+
+    /** Words the reply, which takes the records over, and readies the cursors for the next fetch. */
+    FetchResponseData finish(Exchange exchange, int sessionId) {
+        putOffEarlyCursors();
+        if (exchange.allowance().isMetered()) {
+            chargeReads(exchange.allowance());
+        }
+        FetchResponseData response = FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
+        carryCursorsOver();
+        return response;
+    }
+
+    /** The reply to a full fetch may leave out no partition. */
+    private void putOffEarlyCursors() {
+        for (Cursor cursor : early) {
+            if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
+                session.enqueue(cursor);
+                if (full) {
+                    fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+                }
+            }
+        }
+    }
+
+    private void chargeReads(ConnectionAllowance allowance) {
+        for (Portion portion : portions) {
+            PartitionRef partition = portion.cursor.partition;
+            Topic topic =
+                    portion.records == null ? null : session.directory.topic(partition.name(), partition.topicId());
+            if (topic != null && portion.records != null) {
+                allowance.chargeRead(topic, portion.records.sizeInBytes());
+            }
+        }
+    }
+
+    /** Whatever was not quietly at its end is looked at again next time, starting with those that got nothing. */
+    private void carryCursorsOver() {
+        for (Portion portion : portions) {
+            portion.cursor.toldStartOffset = portion.startOffset;
+            portion.cursor.toldNextOffset = portion.nextOffset;
+            if (portion.records == null
+                    && (portion.error != Errors.NONE || portion.nextOffset != portion.cursor.offset)) {
+                session.enqueue(portion.cursor);
+            }
+        }
+        for (Portion portion : portions) {
+            if (portion.records != null) {
+                session.enqueue(portion.cursor);
+            }
+        }
+    }
+
+    /** For a reply that won't be sent. */
+    void discardRecords() {
+        portions.forEach(Portion::discardRecords);
+    }
+
+    void close() {
+        portions.forEach(portion -> portion.cursor.portion = null);
+    }
+}
