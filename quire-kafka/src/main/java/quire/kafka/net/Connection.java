@@ -7,13 +7,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.requests.RequestHeader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.quota.ConnectionAllowance;
@@ -56,16 +51,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final SocketChannel channel;
 
     private final Inbox inbox;
+    private final Intake intake;
     private final Outbox outbox;
-    private final List<Lane> lanes = new ArrayList<>(2);
     private final Alarms.Alarm throttleAlarm = new Alarms.Alarm(this::attendSoon);
     private State state = State.OPEN;
     private Progress progress = Progress.NEEDS_BYTES;
     private boolean attentionDue;
+    /** An unfinished request has asked that no later one start. */
     private boolean held;
 
-    /** Charged for the frame at the front of the inbox, or 0. */
-    private int reservedBytes;
     /** When we began to wait for the client to send its next request, or the rest of it. */
     private long waitingSinceSeconds;
 
@@ -76,11 +70,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         allowance = visitor.allowance();
         client = channel.remoteAddress();
         inbox = new Inbox(loop.allocator());
+        intake = new Intake(this, inbox);
         outbox = new Outbox(channel, loop, this::attendSoon);
         waitingSinceSeconds = loop.seconds();
         channel.config()
                 .setRecvByteBufAllocator(new ReadSizes(
-                        this::expectedBytes, loop.messages, channel.pipeline().get(SslHandler.class) != null));
+                        intake::expectedBytes, loop.messages, channel.pipeline().get(SslHandler.class) != null));
         loop.add(this);
     }
 
@@ -104,7 +99,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         state = state == State.OPEN ? State.ABANDONED : State.CLOSED;
         loop.remove(this);
         visitor.left();
-        lanes.forEach(lane -> lane.endpoint.closed());
+        intake.forEachEndpoint(Endpoint::closed);
         attendSoon();
     }
 
@@ -151,9 +146,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             drop(e.toString());
         }
         if (state == State.OPEN || (state == State.ABANDONED && progress != Progress.NEEDS_BYTES)) {
-            inbox.shrink(reservedBytes > 0 ? inbox.missingBytes() : 0);
+            inbox.shrink(Math.max(0, intake.expectedBytes()));
         } else {
-            discardInput();
+            intake.discardAll();
         }
         // Reading on while a little is blocked saves two system calls, and notices a client that leaves.
         boolean reading = progress == Progress.NEEDS_BYTES || inbox.size() < EARNEST_BYTES;
@@ -163,49 +158,43 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private Progress startNext() {
-        if (inbox.hasLength() && inbox.frameBytes() < Inbox.PREFIX_BYTES) {
-            throw new InvalidRequestException("a request can't be " + inbox.frameBytes() + " bytes long");
-        }
-        if (inbox.size() < Inbox.PREFIX_BYTES) {
+        Route route = intake.frontRoute();
+        if (route == null) {
             return Progress.NEEDS_BYTES;
-        }
-        Route route = visitor.routes().find(inbox.apiKey(), inbox.apiVersion());
-        if (inbox.frameBytes() > route.maxFrameBytes()) {
-            throw new InvalidRequestException("a request of " + inbox.frameBytes() + " bytes is too large for its API");
         }
         boolean whole = inbox.missingBytes() == 0;
         if (!whole && (inbox.size() < EARNEST_BYTES || state == State.ABANDONED)) {
             return Progress.NEEDS_BYTES;
         }
+        Lane lane = intake.laneFor(route);
         if (state == State.ABANDONED && route.key() != ApiKeys.PRODUCE) {
-            cancelReservation();
-            laneFor(route).stopWaiting();
-            inbox.skipFrame();
+            intake.skip(lane);
             return Progress.STARTED;
         }
-        Lane lane = laneFor(route);
-        if (reservedBytes == 0 && !reserve(lane)) {
+        if (!intake.hasReservation() && !reserve(lane)) {
             return Progress.BLOCKED;
         }
         if (!whole) {
             return Progress.NEEDS_BYTES;
         }
-        start(lane);
+        intake.start(lane, outbox);
         return Progress.STARTED;
     }
 
     private boolean reserve(Lane lane) {
-        if (held || lane.isFull() || outbox.isBacklogged() || isThrottled(lane)) {
+        if (held || lane.isFull() || outbox.isBacklogged() || throttle(lane)) {
             lane.stopWaiting();
             return false;
         }
-        reservedBytes = lane.reserve(inbox.frameBytes());
         waitingSinceSeconds = loop.seconds();
-        return reservedBytes > 0;
+        return intake.tryReserve(lane);
     }
 
-    /** Some clients ignore the throttle time in replies, so a quota is enforced by leaving requests unread. */
-    private boolean isThrottled(Lane lane) {
+    /**
+     * Returns true if the tenant is over a quota. Some clients ignore the throttle time in replies, so a quota is enforced
+     * by leaving requests unread.
+     */
+    private boolean throttle(Lane lane) {
         int waitMillis = allowance.waitMillis(lane.route.key());
         if (waitMillis > 0 && state == State.ABANDONED) {
             // Nothing else would bound what departed clients leave waiting.
@@ -214,35 +203,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
             loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
         }
         return waitMillis > 0;
-    }
-
-    private void start(Lane lane) {
-        ByteBuffer frame = inbox.frame();
-        Exchange exchange = new Exchange(this, lane, RequestHeader.parse(frame), reservedBytes);
-        inbox.skipFrame();
-        reservedBytes = 0;
-        lane.started();
-        outbox.expect(exchange);
-        loop.counters.requests.add(1);
-        allowance.chargeRequest();
-        try {
-            lane.endpoint.serve(exchange, frame);
-        } catch (RuntimeException e) {
-            if (!exchange.isFinished()) {
-                exchange.finishWithoutReply();
-            }
-            throw e;
-        }
-    }
-
-    private Lane laneFor(Route route) {
-        for (int i = 0; i < lanes.size(); i++) {
-            if (lanes.get(i).route == route) {
-                return lanes.get(i);
-            }
-        }
-        lanes.add(new Lane(this, route));
-        return lanes.getLast();
     }
 
     void finished(Exchange exchange) {
@@ -264,7 +224,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     CompletableFuture<Void> dismiss() {
         if (state == State.OPEN) {
             state = State.DISMISSED;
-            lanes.forEach(lane -> lane.endpoint.hurry());
+            intake.forEachEndpoint(Endpoint::hurry);
             loop.alarms().set(new Alarms.Alarm(channel::close), FAREWELL_MILLIS);
             attendSoon();
         }
@@ -281,6 +241,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    /** Asked once a second. */
     boolean isOverdue() {
         if (visitor.mustLeave()) {
             return true;
@@ -295,29 +256,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return outbox.isEmpty()
                     && waited > loop.config.limits().idleTimeout().toSeconds();
         }
-        boolean inTheWay = reservedBytes > 0 && frontLane().keepsOthersWaiting();
+        boolean inTheWay = intake.holdsMemoryThatOthersAwait();
         return progress == Progress.NEEDS_BYTES && waited > (inTheWay ? scarceStall : stall);
-    }
-
-    private void discardInput() {
-        cancelReservation();
-        inbox.clear();
-        lanes.forEach(Lane::stopWaiting);
-    }
-
-    private void cancelReservation() {
-        if (reservedBytes > 0) {
-            frontLane().release(reservedBytes);
-            reservedBytes = 0;
-        }
-    }
-
-    private Lane frontLane() {
-        return laneFor(visitor.routes().find(inbox.apiKey(), inbox.apiVersion()));
-    }
-
-    /** How much of the frame at the front is still to come, if memory is set aside for it; else -1. */
-    private int expectedBytes() {
-        return reservedBytes > 0 ? inbox.missingBytes() : -1;
     }
 }
