@@ -1,24 +1,15 @@
 package quire.kafka.produce;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.BaseRecords;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
-import quire.broker.AppendResult;
 import quire.broker.Broker;
-import quire.broker.Outcome;
 import quire.kafka.InternalTopics;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
@@ -27,20 +18,18 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Exchange;
 import quire.model.Batches;
-import quire.model.NodeInfo;
 import quire.model.Topic;
 
 /**
  * One Produce request: validate, locate, append, answer.
  *
- * <p>Usually the first three happen at once on the loop. When one must wait, for the inspector, a verdict or a sync, the
- * connection's later requests wait too, so batches always reach the engine in the order that they were sent.
+ * <p>Usually the first three happen at once on the loop. But a batch that inflates far is checked on another thread, one
+ * whose leader is a suspect waits for the controller's verdict, and one for an unknown topic waits for a catalog sync.
+ * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
     /** About a fifth of a millisecond of decompression. */
     private static final int INFLATION_ON_LOOP_BYTES = 256 << 10;
-
-    private static final int FIRST_VERSION_WITH_HINTS = 10;
 
     private final Exchange exchange;
     private final Directory directory;
@@ -54,44 +43,6 @@ final class ProduceCall {
     private int validated;
     private boolean holdingOthers;
 
-    /** One partition's batch. */
-    private final class Write implements Consumer<AppendResult> {
-        final PartitionRef partition;
-        final PartitionProduceResponse answer;
-        /** Null once refused or handed to the engine. */
-        byte @Nullable [] batch;
-
-        Errors error = Errors.NONE;
-
-        Write(PartitionRef partition) {
-            this.partition = partition;
-            answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
-        }
-
-        void refuse(Errors reason, @Nullable String message) {
-            batch = null;
-            error = reason;
-            answer.setErrorMessage(message);
-        }
-
-        void refuse(ApiException reason) {
-            refuse(Errors.forException(reason), reason.getMessage());
-        }
-
-        /** On the engine's thread. */
-        @Override
-        public void accept(AppendResult result) {
-            error = errorFor(result.outcome(), partition);
-            answer.setBaseOffset(result.baseOffset()).setLogStartOffset(result.startOffset());
-            if (result.outcome() == Outcome.DISK_FULL) {
-                answer.setErrorMessage("A disk of this partition's journal is nearly full.");
-            }
-            if (unfinished.decrementAndGet() == 0) {
-                exchange.loop().execute(ProduceCall.this::answer);
-            }
-        }
-    }
-
     /** Copies the batches out of the request, whose buffer is about to be reused. */
     ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, RefusedBatches refused) {
         this.exchange = exchange;
@@ -102,24 +53,15 @@ final class ProduceCall {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
             response.responses().add(answers);
             for (var data : topic.partitionData()) {
-                Write write = new Write(new PartitionRef(topic.name(), topic.topicId(), data.index()));
+                Write write = new Write(this, new PartitionRef(topic.name(), topic.topicId(), data.index()));
                 writes.add(write);
                 answers.partitionResponses().add(write.answer);
                 if (request.acks() < -1 || request.acks() > 1) {
                     write.refuse(Errors.INVALID_REQUIRED_ACKS, null);
                 } else {
-                    copyBatch(data.records(), write);
+                    write.copyBatch(data.records());
                 }
             }
-        }
-    }
-
-    private static void copyBatch(@Nullable BaseRecords records, Write write) {
-        try {
-            write.batch = BatchValidator.copyOf(
-                    records instanceof MemoryRecords memory ? memory.buffer() : ByteBuffer.allocate(0));
-        } catch (ApiException e) {
-            write.refuse(e);
         }
     }
 
@@ -245,13 +187,19 @@ final class ProduceCall {
         exchange.holdOthersBack();
     }
 
+    /** On the engine's thread. */
+    void appendEnded() {
+        if (unfinished.decrementAndGet() == 0) {
+            exchange.loop().execute(this::answer);
+        }
+    }
+
     private void answer() {
         boolean misdirected = false;
         for (Write write : writes) {
-            if (write.error != Errors.NONE) {
-                write.answer.setErrorCode(write.error.code());
-                addHint(write);
-                misdirected |= write.error.exception() instanceof InvalidMetadataException;
+            if (write.failed()) {
+                write.explainFailure(response, exchange.version(), directory);
+                misdirected |= write.wasMisdirected();
             }
         }
         if (wantsReply) {
@@ -263,36 +211,5 @@ final class ProduceCall {
             // The only way to make a producer that reads no replies look for the leader again.
             exchange.dismissClient();
         }
-    }
-
-    private void addHint(Write write) {
-        Directory.LeaderHint hint = directory.hint(write.partition, write.error);
-        if (hint == null || exchange.version() < FIRST_VERSION_WITH_HINTS) {
-            return;
-        }
-        NodeInfo leader = hint.node();
-        write.answer.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(hint.epoch());
-        if (response.nodeEndpoints().find(leader.id()) == null) {
-            response.nodeEndpoints()
-                    .add(new NodeEndpoint()
-                            .setNodeId(leader.id())
-                            .setHost(leader.address().host())
-                            .setPort(leader.address().port())
-                            .setRack(Directory.rackOf(leader)));
-        }
-    }
-
-    private static Errors errorFor(Outcome outcome, PartitionRef partition) {
-        return switch (outcome) {
-            case OK -> Errors.NONE;
-            case NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
-            case UNAVAILABLE -> Errors.NOT_ENOUGH_REPLICAS;
-            case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
-            case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-            case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-            case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
-            case UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
-        };
     }
 }

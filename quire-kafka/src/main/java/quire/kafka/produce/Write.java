@@ -1,0 +1,110 @@
+package quire.kafka.produce;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InvalidMetadataException;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.jspecify.annotations.Nullable;
+import quire.broker.AppendResult;
+import quire.broker.Outcome;
+import quire.kafka.batch.BatchValidator;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.PartitionRef;
+import quire.model.NodeInfo;
+
+/** One partition's batch in a Produce request, and its part of the reply. */
+final class Write implements Consumer<AppendResult> {
+    private static final int FIRST_VERSION_WITH_HINTS = 10;
+
+    final PartitionRef partition;
+    final PartitionProduceResponse answer;
+    /** Null once refused or handed to the engine. */
+    byte @Nullable [] batch;
+
+    private final ProduceCall call;
+    private Errors error = Errors.NONE;
+
+    Write(ProduceCall call, PartitionRef partition) {
+        this.call = call;
+        this.partition = partition;
+        answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
+    }
+
+    void copyBatch(@Nullable BaseRecords records) {
+        try {
+            batch = BatchValidator.copyOf(
+                    records instanceof MemoryRecords memory ? memory.buffer() : ByteBuffer.allocate(0));
+        } catch (ApiException e) {
+            refuse(e);
+        }
+    }
+
+    void refuse(Errors reason, @Nullable String message) {
+        batch = null;
+        error = reason;
+        answer.setErrorMessage(message);
+    }
+
+    void refuse(ApiException reason) {
+        refuse(Errors.forException(reason), reason.getMessage());
+    }
+
+    /** On the engine's thread. */
+    @Override
+    public void accept(AppendResult result) {
+        error = errorFor(result.outcome());
+        answer.setBaseOffset(result.baseOffset()).setLogStartOffset(result.startOffset());
+        if (result.outcome() == Outcome.DISK_FULL) {
+            answer.setErrorMessage("A disk of this partition's journal is nearly full.");
+        }
+        call.appendEnded();
+    }
+
+    boolean failed() {
+        return error != Errors.NONE;
+    }
+
+    /** Whether the client should look for the partition's leader again. */
+    boolean wasMisdirected() {
+        return error.exception() instanceof InvalidMetadataException;
+    }
+
+    /** Puts the error in the reply and, where that would help, the leader to try instead. */
+    void explainFailure(ProduceResponseData response, short version, Directory directory) {
+        answer.setErrorCode(error.code());
+        Directory.LeaderHint hint = directory.hint(partition, error);
+        if (hint == null || version < FIRST_VERSION_WITH_HINTS) {
+            return;
+        }
+        NodeInfo leader = hint.node();
+        answer.currentLeader().setLeaderId(leader.id()).setLeaderEpoch(hint.epoch());
+        if (response.nodeEndpoints().find(leader.id()) == null) {
+            response.nodeEndpoints()
+                    .add(new NodeEndpoint()
+                            .setNodeId(leader.id())
+                            .setHost(leader.address().host())
+                            .setPort(leader.address().port())
+                            .setRack(Directory.rackOf(leader)));
+        }
+    }
+
+    private Errors errorFor(Outcome outcome) {
+        return switch (outcome) {
+            case OK -> Errors.NONE;
+            case NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
+            case UNAVAILABLE -> Errors.NOT_ENOUGH_REPLICAS;
+            case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
+            case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
+            case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+            case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
+            case UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
+        };
+    }
+}
