@@ -30,3 +30,8 @@ The simulator had missed the first because a copy of a simulated disk is durable
 waits for a bad disk to heal by looking at the disk, not at what the node says. `POWER_CUT_ALL_AFTER_COPY` now cuts the
 power soon after every node was given a copy, and `DiskTroubleTest` has the other two. Without the fix, all five nodes
 lose files in that fault; with it none does, and the campaign above keeps every promise.
+
+**Found later,** by reading: a replica with holes stays in sync, so `safe-to-stop` counted it as a copy, and a move could
+drop a whole replica beside it. Taking it out of the set would have fixed both, but damage in two replicas would then stop
+writes. Instead each node tells which of its replicas have holes, in its status and in its answer to a ping, and both
+decisions count only whole copies.

@@ -125,5 +125,4 @@ mirrored because a follower is now asked first, and the generator's matching of 
   the likely cause, but it was not reproduced. The runs above counted none among 81 M.
 - If a topic is deleted while a group coordinator is loading, the library logs two errors with stack traces. Offsets carry
   their topic's id, so those left behind should not be served, but the recorder doesn't check that.
-- `safe-to-stop` counts a replica that is being mended as in sync. `quire health` and `/health/ready` say that it is mending.
 - The review had at most seven nodes, no overload and no clock jumps.

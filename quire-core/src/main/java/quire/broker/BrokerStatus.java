@@ -29,6 +29,14 @@ public record BrokerStatus(
         LEADERLESS
     }
 
+    /** Whether a replica is known to lack batches that it should hold. It stays in sync all the same. */
+    public enum Damage {
+        NONE,
+        BEING_MENDED,
+        /** No other replica has been able to help for some time. It keeps asking. */
+        UNMENDED
+    }
+
     /**
      * @param waitingFor why the journal takes no writes, and for whom; empty if it takes them
      * @param lagEntries on a leader, how far its slowest follower is behind
@@ -43,6 +51,7 @@ public record BrokerStatus(
             long lagEntries,
             int partitions,
             int producers,
+            Damage damage,
             String waitingFor) {}
 
     /**

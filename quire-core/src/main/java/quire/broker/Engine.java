@@ -114,10 +114,14 @@ public final class Engine implements Broker {
 
     private void sendPong(int controller) {
         List<NodeReport.Load> loads = new ArrayList<>();
+        List<Integer> holed = new ArrayList<>();
         for (HostedJournal journal : journals.all()) {
             Leadership leadership = journal.leadership();
             if (leadership != null) {
                 loads.add(leadership.load());
+            }
+            if (journal.hasHoles()) {
+                holed.add(journal.id());
             }
         }
         var report = new NodeReport(
@@ -125,7 +129,8 @@ public final class Engine implements Broker {
                 node.followerDelays().take(),
                 node.telemetry().takeCommits(),
                 relief,
-                space == Store.Space.ENOUGH);
+                space == Store.Space.ENOUGH,
+                holed);
         node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), report));
     }
 
@@ -226,11 +231,10 @@ public final class Engine implements Broker {
                 .map(HostedJournal::status)
                 .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
                 .toList();
-        boolean isMending = journals.all().stream().anyMatch(HostedJournal::isBeingMended);
         Telemetry telemetry = node.telemetry();
         return new BrokerStatus(
                 standing,
-                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas, isMending),
+                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas),
                 space,
                 replicas,
                 telemetry.counters(),

@@ -214,8 +214,8 @@ final class HostedJournal {
         repairs.onDamaged(range);
     }
 
-    boolean isBeingMended() {
-        return repairs.areWorthWaitingFor();
+    boolean hasHoles() {
+        return repairs.areUnderWay();
     }
 
     void install(JournalState state) {
@@ -311,6 +311,7 @@ final class HostedJournal {
                 leadership == null ? 0 : leadership.leader().lagEntries(),
                 replica.state().partitionCount(),
                 replica.state().producers().size(),
+                repairs.damage(),
                 waitingFor());
     }
 

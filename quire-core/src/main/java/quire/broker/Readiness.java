@@ -13,8 +13,7 @@ final class Readiness {
 
     private Readiness() {}
 
-    static List<String> reasonsAgainst(
-            Standing standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean isMending) {
+    static List<String> reasonsAgainst(Standing standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas) {
         List<String> reasons = new ArrayList<>();
         switch (standing) {
             case STARTING -> reasons.add("waiting for the controller to register this node");
@@ -39,7 +38,8 @@ final class Readiness {
         if (behind.size() > JOURNALS_NAMED) {
             reasons.add("and " + (behind.size() - JOURNALS_NAMED) + " more journals are not in sync");
         }
-        if (isMending) {
+        // Damage that nobody can mend would keep all of a journal's nodes unready for good.
+        if (replicas.stream().anyMatch(replica -> replica.damage() == BrokerStatus.Damage.BEING_MENDED)) {
             reasons.add("mending damaged data from other replicas");
         }
         return reasons;

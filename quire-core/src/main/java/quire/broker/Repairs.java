@@ -3,6 +3,7 @@ package quire.broker;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.broker.BrokerStatus.Damage;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
 
@@ -27,9 +28,11 @@ final class Repairs {
         return !puller.isDone();
     }
 
-    /** Damage that nobody can mend is not worth waiting for: it would keep all of a journal's nodes unready for good. */
-    boolean areWorthWaitingFor() {
-        return areUnderWay() && ticksWithoutHelp < HOPEFUL_TICKS;
+    Damage damage() {
+        if (!areUnderWay()) {
+            return Damage.NONE;
+        }
+        return ticksWithoutHelp < HOPEFUL_TICKS ? Damage.BEING_MENDED : Damage.UNMENDED;
     }
 
     void onDamaged(OffsetRange range) {

@@ -30,6 +30,7 @@ final class Balancing {
         weights.report(node, report.loads());
         strain.report(node, report);
         replicas.report(node, report);
+        mover.report(node, report);
     }
 
     /** How heavily the node would be loaded if it led this journal too, for comparing candidates. */

@@ -12,8 +12,10 @@ import quire.model.ByteWriter;
  * @param commits of its own clients' writes, since its last report
  * @param relief what a controller last told it in a ping, so that the next controller knows
  * @param hasRoom whether its disk has space to spare
+ * @param holed the journals of which it knows its replica to be damaged
  */
-public record NodeReport(List<Load> loads, List<Delay> delays, Commits commits, int relief, boolean hasRoom) {
+public record NodeReport(
+        List<Load> loads, List<Delay> delays, Commits commits, int relief, boolean hasRoom, List<Integer> holed) {
     public record Load(int journal, long costPerSecond, long retainedBytes) {}
 
     /**
@@ -54,7 +56,8 @@ public record NodeReport(List<Load> loads, List<Delay> delays, Commits commits, 
                 .int64(commits.batches())
                 .int64(commits.micros())
                 .int32(relief)
-                .bool(hasRoom);
+                .bool(hasRoom)
+                .list(holed, (journal, o) -> o.int32(journal));
     }
 
     static NodeReport read(ByteReader in) {
@@ -63,6 +66,7 @@ public record NodeReport(List<Load> loads, List<Delay> delays, Commits commits, 
                 in.list(i -> new Delay(i.int32(), i.int32(), i.int64(), i.int64())),
                 new Commits(in.int64(), in.int64()),
                 in.int32(),
-                in.bool());
+                in.bool(),
+                in.list(ByteReader::int32));
     }
 }

@@ -4,8 +4,10 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.model.Topology;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,
@@ -26,10 +29,15 @@ final class ReplicaMover {
 
     private final FailureDetector detector;
     private final JournalWeights weights;
+    private final Map<Integer, List<Integer>> holedByNode = new HashMap<>();
 
     ReplicaMover(FailureDetector detector, JournalWeights weights) {
         this.detector = detector;
         this.weights = weights;
+    }
+
+    void report(int node, NodeReport report) {
+        holedByNode.put(node, report.holed());
     }
 
     /** Returns the leaders that must step aside before their replicas can go. */
@@ -76,11 +84,12 @@ final class ReplicaMover {
         return draft.topology().node(id) instanceof NodeInfo node && node.takesWork();
     }
 
-    private static boolean drop(int node, JournalRow row, Draft draft) {
+    private boolean drop(int node, JournalRow row, Draft draft) {
         List<Member> members =
                 row.inSync().stream().filter(member -> member.node() != node).toList();
         if (row.leader() == node
-                || members.stream().filter(draft.topology()::isRunning).count() < JournalRow.MIN_COPIES) {
+                || members.stream().filter(draft.topology()::isRunning).count() < JournalRow.MIN_COPIES
+                || isNeededForMending(node, row, draft.topology())) {
             return false;
         }
         // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
@@ -93,6 +102,20 @@ final class ReplicaMover {
                 .withInSync(members);
         draft.put(node == row.home() && row.hasLeader() ? rest.withHome(row.leader()) : rest);
         return true;
+    }
+
+    /** While a replica that stays has holes, only one that is no whole copy either may go, and only if two whole remain. */
+    private boolean isNeededForMending(int node, JournalRow row, Topology topology) {
+        List<Integer> inSync = topology.inSyncNodes(row);
+        List<Integer> whole = inSync.stream().filter(id -> isWhole(id, row)).toList();
+        boolean holesStay = inSync.stream().anyMatch(id -> id != node && !whole.contains(id));
+        return holesStay && (whole.contains(node) || whole.size() < JournalRow.MIN_COPIES);
+    }
+
+    /** A new controller doesn't know until the node has answered it. */
+    private boolean isWhole(int node, JournalRow row) {
+        List<Integer> holed = holedByNode.get(node);
+        return holed != null && !holed.contains(row.id());
     }
 
     private void begin(Draft draft, Int2IntOpenHashMap arriving) {

@@ -158,7 +158,8 @@ final class ModelCluster {
             }
             detector.answered(node, false);
             balancing.report(
-                    node.id(), new NodeReport(loads, races, commits, reliefs.getOrDefault(node.id(), 0), true));
+                    node.id(),
+                    new NodeReport(loads, races, commits, reliefs.getOrDefault(node.id(), 0), true, List.of()));
             reliefs.put(node.id(), balancing.relief(node.id()));
         }
     }

@@ -10,6 +10,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.http.ClusterReport.Health;
 import quire.http.ClusterReport.Journal;
@@ -190,6 +191,14 @@ final class Diagnosis {
             lesser.add(name + " is in maintenance");
         } else if (node.state() == NodeState.NOT_READY) {
             lesser.add(name + " isn't ready: " + Phrases.first(2, report.notReady(), "; "));
+        }
+        List<Integer> unmended = report.engine().replicas().stream()
+                .filter(replica -> replica.damage() == Damage.UNMENDED)
+                .map(ReplicaStatus::journal)
+                .toList();
+        if (!unmended.isEmpty()) {
+            lesser.add(
+                    name + " has damage in " + Phrases.of("journal", unmended) + " that no other replica has mended");
         }
         if (report.engine().space() != Store.Space.ENOUGH) {
             lesser.add("%s is short of disk space: %d MiB free"

@@ -2,13 +2,14 @@ package quire.http;
 
 import java.util.ArrayList;
 import java.util.List;
+import quire.broker.BrokerStatus.Damage;
 import quire.model.JournalRow;
 
 /**
  * Whether every journal could still commit, and the controllers still decide, without one node: {@code
  * /api/safe-to-stop}. It reserves nothing, so check and stop one node at a time.
  *
- * @param journals those that would be left with fewer than two copies in sync
+ * @param journals those that would be left with fewer than two whole copies in sync
  * @param controllers those that must vote again first
  * @param reasons all that is in the way, for people
  */
@@ -21,18 +22,24 @@ public record StopCheck(
         List<JournalRow> needy = survey.topology().journals().stream()
                 .filter(row -> row.replicas().contains(node))
                 .filter(row ->
-                        survey.inSync(row).stream().filter(id -> id != node).count() < JournalRow.MIN_COPIES)
+                        copies(row, survey).stream().filter(id -> id != node).count() < JournalRow.MIN_COPIES)
                 .toList();
         List<Integer> journals = needy.stream().map(JournalRow::id).toList();
         if (!needy.isEmpty()) {
             List<Integer> behind = needy.stream()
                     .flatMap(row -> row.replicas().stream()
-                            .filter(id -> id != node && !survey.inSync(row).contains(id)))
+                            .filter(id -> id != node && !copies(row, survey).contains(id)))
                     .distinct()
                     .sorted()
                     .toList();
             reasons.add(Phrases.of("journal", journals) + " would have fewer than two copies in sync; wait for "
                     + Phrases.of("node", behind));
+            List<Integer> holed = behind.stream()
+                    .filter(id -> needy.stream().anyMatch(row -> survey.damage(id, row) != Damage.NONE))
+                    .toList();
+            if (!holed.isEmpty()) {
+                reasons.add("damaged data on " + Phrases.of("node", holed) + " must be mended first");
+            }
         }
         List<Integer> controllers = controllersInTheWay(node, survey);
         if (!controllers.isEmpty()) {
@@ -42,6 +49,14 @@ public record StopCheck(
             reasons.add("no controller answers, so the node's journals couldn't be handed over");
         }
         return new StopCheck(node, reasons.isEmpty(), journals, controllers, reasons);
+    }
+
+    /** A replica with holes is no copy, unless all have holes that none can mend: then waiting would gain nothing. */
+    private static List<Integer> copies(JournalRow row, Survey survey) {
+        boolean beyondMending = row.replicas().stream().allMatch(id -> survey.damage(id, row) == Damage.UNMENDED);
+        return survey.inSync(row).stream()
+                .filter(id -> beyondMending || survey.damage(id, row) == Damage.NONE)
+                .toList();
     }
 
     private static List<Integer> controllersInTheWay(int node, Survey survey) {

@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import quire.broker.BrokerStatus.Damage;
+import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.model.Address;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -66,6 +69,13 @@ record Survey(
                         && reports.get(id).engine().standing().admitsClients())
                 .sorted()
                 .toList();
+    }
+
+    Damage damage(int node, JournalRow row) {
+        return Optional.ofNullable(reports.get(node))
+                .flatMap(report -> report.replica(row.id()))
+                .map(ReplicaStatus::damage)
+                .orElse(Damage.NONE);
     }
 
     List<Integer> voters() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import quire.broker.BrokerStatus;
+import quire.broker.BrokerStatus.Damage;
 import quire.broker.Standing;
 import quire.model.Address;
 import quire.model.Catalog;
@@ -23,6 +24,7 @@ import quire.storage.StoreStats;
 /** A cluster as a survey might find it. At first all is well; nodes 1 to 3 are controllers, and 1 leads them. */
 final class Scene {
     private static final List<Integer> CONTROLLERS = List.of(1, 2, 3);
+    private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, Map.of());
 
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, Address> addresses = new TreeMap<>();
@@ -34,7 +36,7 @@ final class Scene {
             var address = new Address("host" + id, 9092);
             addresses.put(id, address);
             nodes.put(id, new NodeInfo(member(id), address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL));
-            reports.put(id, report(id, Standing.SERVING, new QuorumStatus(true, "", 1, 1, 0, Map.of())));
+            reports.put(id, report(id, Standing.SERVING, VOTING));
         }
     }
 
@@ -64,6 +66,13 @@ final class Scene {
         return this;
     }
 
+    /** It is in sync all the same. */
+    Scene damage(int id, int journal, Damage damage) {
+        var replica = new BrokerStatus.ReplicaStatus(journal, BrokerStatus.Role.FOLLOWER, 1, 9, 9, 0, 1, 0, damage, "");
+        reports.put(id, report(id, Standing.SERVING, VOTING, replica));
+        return this;
+    }
+
     Survey survey() {
         return new Survey(new Topology(nodes, journals), CONTROLLERS, addresses, reports);
     }
@@ -76,10 +85,11 @@ final class Scene {
         return new Member(id, id, id);
     }
 
-    private static NodeReport report(int id, Standing standing, QuorumStatus quorum) {
+    private static NodeReport report(
+            int id, Standing standing, QuorumStatus quorum, BrokerStatus.ReplicaStatus... replicas) {
         var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
-        var engine =
-                new BrokerStatus(standing, List.of(), Store.Space.ENOUGH, List.of(), counters, List.of(), List.of());
+        var engine = new BrokerStatus(
+                standing, List.of(), Store.Space.ENOUGH, List.of(replicas), counters, List.of(), List.of());
         return new NodeReport(
                 id,
                 0,

@@ -3,6 +3,7 @@ package quire.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import quire.broker.BrokerStatus.Damage;
 
 class StopCheckTest {
     private final Scene scene = new Scene(6).journal(1, 2, 4).journal(4, 5, 6);
@@ -37,5 +38,28 @@ class StopCheckTest {
     @Test
     void nothingIsSafeOnMetadataThatNoControllerConfirms() {
         assertThat(StopCheck.of(6, scene.survey(), false).safe()).isFalse();
+    }
+
+    @Test
+    void aReplicaWithHolesIsNoCopyThoughItIsInSync() {
+        Survey survey = scene.damage(5, 1, Damage.BEING_MENDED).survey();
+
+        assertThat(StopCheck.of(4, survey, true).reasons())
+                .containsExactly(
+                        "journal 1 would have fewer than two copies in sync; wait for node 5",
+                        "damaged data on node 5 must be mended first");
+        assertThat(StopCheck.of(5, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(1, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void holesThatStayAreInTheWayUnlessNoReplicaCanMendThem() {
+        scene.damage(5, 1, Damage.UNMENDED);
+        assertThat(StopCheck.of(4, scene.survey(), true).safe()).isFalse();
+        assertThat(scene.diagnose().problems())
+                .containsExactly("node 5 has damage in journal 1 that no other replica has mended");
+
+        scene.damage(4, 1, Damage.UNMENDED).damage(6, 1, Damage.UNMENDED);
+        assertThat(StopCheck.of(4, scene.survey(), true).safe()).isTrue();
     }
 }

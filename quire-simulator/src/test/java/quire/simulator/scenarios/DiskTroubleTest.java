@@ -10,9 +10,11 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import quire.broker.BrokerStatus.Damage;
 import quire.broker.Outcome;
 import quire.model.AdminCommand;
 import quire.model.Message;
+import quire.model.NodeInfo;
 import quire.model.Topic;
 import quire.simulator.SimulatedNode;
 import quire.storage.SimulatedDisk;
@@ -84,6 +86,28 @@ class DiskTroubleTest extends OneJournalStory {
         cluster.runUntil(() -> c.broker().status().notReady().isEmpty(), ofSeconds(3));
 
         assertThat(bytesCopiedBy(c)).isPositive();
+    }
+
+    @Test
+    void aWholeReplicaIsNotMovedAwayWhileAnotherHasHoles() {
+        var written = orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+        var repairs = cluster.network()
+                .hold(sent -> sent.to() == a.id()
+                        && sent.message().getClass().getSimpleName().equals("SomeBatches"));
+        a.damageDisk(DiskTroubleTest::flipOldBatch);
+        cluster.await(orders.readVia(a, 0, 1 << 20));
+
+        c.setDuty(NodeInfo.Duty.DECOMMISSION);
+        cluster.runFor(ofSeconds(15));
+        cluster.deposeController();
+        cluster.runFor(ofSeconds(5));
+        assertThat(a.statusOf(orders).damage()).isEqualTo(Damage.UNMENDED);
+        assertThat(orders.inSync()).hasSize(4).contains(c);
+
+        repairs.close();
+        cluster.runUntil(() -> !orders.replicas().contains(c), ofSeconds(15));
+        assertThat(orders.consumeAll()).isEqualTo(written);
     }
 
     @Test
