@@ -4,7 +4,7 @@
 RocksDB, which would spare us about 700 lines of our own.
 
 **Measured** with `IndexBenchmark`, on an eight-core virtual machine. Commit 77c259b has it, and `RocksIndex`. It plays ten
-minutes of one node's share of the target through `BatchIndex`: 15,000 partitions, five checkpoints a second, 4,500 sparse
+minutes of one node's share of the target through an interface that both had: 15,000 partitions, five checkpoints a second, 4,500 sparse
 batches a second that splitting indexes again, and 10,000 hot ones kept for 30 s. Each design had a 16 MiB cache and ran
 twice. Both found the same batches.
 

@@ -12,10 +12,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index as a stack of {@link Run}s, one from each checkpoint or split. A run is merged with all newer ones once they
- * are twice its size together, so their number grows with the logarithm of the data.
+ * The on-disk index of committed batches, by replica, partition and offset: a stack of {@link Run}s, one from each
+ * checkpoint or split. A run is merged with all newer ones once they are twice its size together, so their number grows
+ * with the logarithm of the data. Entries are never deleted one by one: they die as {@link Liveness} says, and merges
+ * shed them.
+ *
+ * <p>Any thread may read it. Only the background thread changes it.
  */
-final class RunIndex implements BatchIndex {
+final class RunIndex {
     static final String SUFFIX = ".index";
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.index");
 
@@ -62,8 +66,8 @@ final class RunIndex implements BatchIndex {
         }
     }
 
-    @Override
-    public Cursor seek(Probe probe) throws IOException {
+    /** The entries that the probe selects, dead ones too. Of those for the same batch, the newest comes first. */
+    Cursor seek(Probe probe) throws IOException {
         List<Cursor> cursors = new ArrayList<>();
         for (Run run : runs.reversed()) {
             cursors.add(reader.seek(run, probe));
@@ -71,35 +75,35 @@ final class RunIndex implements BatchIndex {
         return new MergedCursor(cursors);
     }
 
-    @Override
-    public long version() {
+    /** Rises with every change. A failed lookup means something only if this stood still meanwhile. */
+    long version() {
         return version;
     }
 
-    @Override
-    public Run add(Cursor entries) throws IOException {
+    /** Adds entries that override older ones. Returns the synced file that a checkpoint must name to keep them. */
+    Run add(Cursor entries) throws IOException {
         Run run = RunWriter.write(disk, nextName(), entries);
         publish(List.of(), run);
         return run;
     }
 
-    @Override
-    public List<Run> runs() {
+    /** The files that hold it now, oldest first. They are deleted only by way of the {@link Trash}. */
+    List<Run> runs() {
         return runs;
     }
 
-    @Override
-    public void shedDeadEntries() {
+    /** Most entries have died, so it is worth going through all of them. */
+    void shedDeadEntries() {
         mergeAll = true;
     }
 
-    @Override
-    public void noteDamage(Run run) {
+    /** Any thread may call it. The next step drops the file, if it is still in use, and raises {@link Doubts}. */
+    void noteDamage(Run run) {
         damaged.add(run);
     }
 
-    @Override
-    public boolean step(long roomBytes) throws IOException {
+    /** Does a bounded piece of housekeeping that fits in the room. Returns whether there was any to do. */
+    boolean step(long roomBytes) throws IOException {
         if (!damaged.isEmpty()) {
             dropDamaged();
         }

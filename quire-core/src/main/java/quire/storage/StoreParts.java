@@ -8,7 +8,7 @@ record StoreParts(
         Health health,
         DataFiles files,
         LogCache cache,
-        BatchIndex index,
+        RunIndex index,
         Liveness liveness,
         Trash trash,
         SpareSegments spares,
