@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Works out what a disk holds: the newest checkpoint, then the log after it, as far as that is whole. It only reads, so
- * inspection uses it too; {@link #secure} and {@link #setAside} make the changes that opening a store needs.
+ * inspection uses it too; {@link #secure} and its {@link Leftovers} make the changes that opening a store needs.
  */
 final class DiskRecovery {
-    static final String SET_ASIDE = "set-aside-";
     /** Flushed records can follow an END only if the device lost the write that replaced it. */
     private static final int BYTES_SEARCHED_PAST_END = 32 << 10;
+
+    private static final int REWRITE_BYTES = 1 << 20;
 
     private final Disk disk;
     private final SortedMap<String, Long> listing;
@@ -30,10 +31,14 @@ final class DiskRecovery {
     private final Checkpoint checkpoint;
     private final Replay replay;
     private final List<ReplicaReplay> replicas;
+    private final Leftovers leftovers;
     private boolean disownedRecords;
-    private final List<String> leftovers;
     private long replayedTo;
+
+    /** The disk shows that the log was flushed this far, so a replay that stops short of it has met damage. */
     private long provenFlushedAddress;
+
+    /** Beyond every segment on the disk. */
     private long unusedAddress;
 
     /**
@@ -58,7 +63,7 @@ final class DiskRecovery {
                 losses.add("uncommitted entries from before the last checkpoint are damaged");
             }
             replayLog();
-            leftovers = findLeftovers();
+            leftovers = new Leftovers(disk, listing, namesInUse(), !losses.isEmpty());
             replicas = replay.finish();
         }
         for (ReplicaReplay replica : replicas) {
@@ -244,22 +249,17 @@ final class DiskRecovery {
     void secure() throws IOException {
         DataFile last = replayedBytes() == 0 ? null : files.holding(replayedTo - 1);
         if (last != null) {
-            for (long at = Math.max(provenFlushedAddress, last.address()); at < replayedTo; at += 1 << 20) {
+            for (long at = Math.max(provenFlushedAddress, last.address()); at < replayedTo; at += REWRITE_BYTES) {
                 long position = at - last.address();
-                int length = (int) Math.min(1 << 20, replayedTo - at);
+                int length = (int) Math.min(REWRITE_BYTES, replayedTo - at);
                 disk.write(last.name(), position, disk.read(last.name(), position, length));
             }
             disk.sync(last.name());
         }
-        for (String name : leftovers) {
-            if (DataFile.named(name, 0) instanceof DataFile unbegun && unbegun.address() == freshAddress()) {
-                disk.delete(name);
-            }
-        }
+        leftovers.deleteSegmentAt(freshAddress());
     }
 
-    /** The store's files that what was recovered has no use for. */
-    private List<String> findLeftovers() {
+    private Set<String> namesInUse() {
         Set<String> used = new HashSet<>();
         if (soundCheckpoints() instanceof CheckpointFiles.Newest sound) {
             used.addAll(sound.names());
@@ -271,41 +271,10 @@ final class DiskRecovery {
         for (Run run : runs()) {
             used.add(run.name());
         }
-        List<String> unused = new ArrayList<>();
-        for (String name : listing.keySet()) {
-            if (!used.contains(name)
-                    && (DataFile.named(name, 0) != null
-                            || CheckpointFiles.isCheckpoint(name)
-                            || name.endsWith(RunIndex.SUFFIX)
-                            || name.endsWith(Contents.SUFFIX))) {
-                unused.add(name);
-            }
-        }
-        return unused;
+        return used;
     }
 
-    /** The checkpoint that was read may not be durable, so the files that it no longer names must await the next. */
-    Trash trash() {
-        Trash trash = new Trash();
-        for (String name : leftovers) {
-            if (!mayBeTheOnlyCopy(name)) {
-                trash.add(name, listing.getOrDefault(name, 0L));
-            }
-        }
-        return trash;
-    }
-
-    private boolean mayBeTheOnlyCopy(String leftover) {
-        return !losses.isEmpty() && DataFile.named(leftover, 0) != null;
-    }
-
-    /** After a loss, once a new checkpoint is durable: renames the data files that couldn't be used. */
-    void setAside() throws IOException {
-        for (String name : leftovers) {
-            if (mayBeTheOnlyCopy(name)) {
-                disk.rename(name, SET_ASIDE + name);
-            }
-        }
-        disk.syncDirectory();
+    Leftovers leftovers() {
+        return leftovers;
     }
 }

@@ -50,7 +50,7 @@ public final class LogStore implements Store {
                     new LogStore(new Reserve(disk, config, recovery.listing()), config, threads, random, recovery);
             if (recovery.needsCheckpoint()) {
                 store.checkpointer.checkpointNow();
-                recovery.setAside();
+                recovery.leftovers().setAside();
             }
             store.housekeeper.gauge().measure(recovery.freshAddress());
             store.recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
@@ -71,7 +71,7 @@ public final class LogStore implements Store {
         this.random = random;
         Health health = new Health(threads.engine());
         Liveness liveness = new Liveness(recovery.files());
-        Trash trash = recovery.trash();
+        Trash trash = recovery.leftovers().toTrash();
         Doubts doubts = recovery.doubts();
         Checkpoint last = recovery.checkpoint();
         parts = new StoreParts(

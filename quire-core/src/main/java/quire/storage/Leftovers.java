@@ -1,0 +1,69 @@
+package quire.storage;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+
+/** The store's files that a recovery has found no use for, and what becomes of them. Other files are left alone. */
+final class Leftovers {
+    private static final String SET_ASIDE = "set-aside-";
+
+    private final Disk disk;
+    private final SortedMap<String, Long> listing;
+    private final boolean isAfterLoss;
+    private final List<String> names = new ArrayList<>();
+
+    Leftovers(Disk disk, SortedMap<String, Long> listing, Set<String> namesInUse, boolean isAfterLoss) {
+        this.disk = disk;
+        this.listing = listing;
+        this.isAfterLoss = isAfterLoss;
+        for (String name : listing.keySet()) {
+            if (!namesInUse.contains(name) && belongsToStore(name)) {
+                names.add(name);
+            }
+        }
+    }
+
+    private static boolean belongsToStore(String name) {
+        return DataFile.named(name, 0) != null
+                || CheckpointFiles.isCheckpoint(name)
+                || name.endsWith(RunIndex.SUFFIX)
+                || name.endsWith(Contents.SUFFIX);
+    }
+
+    /** Makes way for the log's next segment. One that a crash left at the same address has no record that counts. */
+    void deleteSegmentAt(long address) throws IOException {
+        for (String name : names) {
+            if (DataFile.named(name, 0) instanceof DataFile unbegun && unbegun.address() == address) {
+                disk.delete(name);
+            }
+        }
+    }
+
+    /** The checkpoint that was read may not be durable, so the files that it no longer names must await the next. */
+    Trash toTrash() {
+        Trash trash = new Trash();
+        for (String name : names) {
+            if (!mayBeTheOnlyCopy(name)) {
+                trash.add(name, listing.getOrDefault(name, 0L));
+            }
+        }
+        return trash;
+    }
+
+    /** After a loss, once a new checkpoint is durable: renames the data files that couldn't be used. */
+    void setAside() throws IOException {
+        for (String name : names) {
+            if (mayBeTheOnlyCopy(name)) {
+                disk.rename(name, SET_ASIDE + name);
+            }
+        }
+        disk.syncDirectory();
+    }
+
+    private boolean mayBeTheOnlyCopy(String name) {
+        return isAfterLoss && DataFile.named(name, 0) != null;
+    }
+}
