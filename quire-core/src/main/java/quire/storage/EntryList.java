@@ -7,6 +7,14 @@ import java.util.List;
 
 /** Collects a data file's index entries in any order, packed into arrays so that they cost the collector little. */
 final class EntryList {
+    private static final int REPLICA_AND_ORIGIN = 0;
+    private static final int PARTITION = 1;
+    private static final int END_OFFSET = 2;
+    private static final int COUNT_AND_SIZE = 3;
+    private static final int MAX_TIMESTAMP = 4;
+    private static final int TIME = 5;
+    private static final int BYTES_AFTER = 6;
+    private static final int ADDRESS = 7;
     private static final int FIELDS = 8;
     private static final int PAGE_ENTRIES = 256;
 
@@ -23,14 +31,14 @@ final class EntryList {
         }
         long[] page = pages.getLast();
         int at = size++ % PAGE_ENTRIES * FIELDS;
-        page[at] = (long) entry.replica() << 32 | entry.origin();
-        page[at + 1] = entry.partitionId();
-        page[at + 2] = entry.endOffset();
-        page[at + 3] = (long) entry.recordCount() << 32 | entry.sizeBytes();
-        page[at + 4] = entry.maxTimestamp();
-        page[at + 5] = entry.timeMillis();
-        page[at + 6] = entry.bytesAfter();
-        page[at + 7] = entry.address();
+        page[at + REPLICA_AND_ORIGIN] = (long) entry.replica() << 32 | entry.origin();
+        page[at + PARTITION] = entry.partitionId();
+        page[at + END_OFFSET] = entry.endOffset();
+        page[at + COUNT_AND_SIZE] = (long) entry.recordCount() << 32 | entry.sizeBytes();
+        page[at + MAX_TIMESTAMP] = entry.maxTimestamp();
+        page[at + TIME] = entry.timeMillis();
+        page[at + BYTES_AFTER] = entry.bytesAfter();
+        page[at + ADDRESS] = entry.address();
     }
 
     Cursor sorted() {
@@ -41,23 +49,23 @@ final class EntryList {
     }
 
     private int compare(int a, int b) {
-        int order = Long.compare(field(a, 0) >> 32, field(b, 0) >> 32);
-        order = order != 0 ? order : Long.compare(field(a, 1), field(b, 1));
-        return order != 0 ? order : Long.compare(field(a, 2), field(b, 2));
+        int order = Long.compare(field(a, REPLICA_AND_ORIGIN) >> 32, field(b, REPLICA_AND_ORIGIN) >> 32);
+        order = order != 0 ? order : Long.compare(field(a, PARTITION), field(b, PARTITION));
+        return order != 0 ? order : Long.compare(field(a, END_OFFSET), field(b, END_OFFSET));
     }
 
     private IndexEntry get(int index) {
         return new IndexEntry(
-                (int) (field(index, 0) >> 32),
-                field(index, 1),
-                field(index, 2),
-                (int) (field(index, 3) >> 32),
-                (int) field(index, 3),
-                field(index, 4),
-                field(index, 5),
-                field(index, 6),
-                field(index, 7),
-                (int) field(index, 0));
+                (int) (field(index, REPLICA_AND_ORIGIN) >> 32),
+                field(index, PARTITION),
+                field(index, END_OFFSET),
+                (int) (field(index, COUNT_AND_SIZE) >> 32),
+                (int) field(index, COUNT_AND_SIZE),
+                field(index, MAX_TIMESTAMP),
+                field(index, TIME),
+                field(index, BYTES_AFTER),
+                field(index, ADDRESS),
+                (int) field(index, REPLICA_AND_ORIGIN));
     }
 
     private long field(int index, int field) {

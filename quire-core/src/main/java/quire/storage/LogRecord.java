@@ -35,6 +35,18 @@ import quire.model.Payload;
 record LogRecord(long address, ByteBuffer bytes) {
     static final int HEADER_BYTES = 17;
     static final int BATCH_HEADER_BYTES = 57;
+
+    private static final int LENGTH_AT = 4;
+    static final int KIND_AT = 8;
+    static final int REPLICA_AT = 9;
+    private static final int UNFLUSHED_AT = 13;
+    private static final int PARTITION_AT = 17;
+    private static final int TIME_AT = 25;
+    private static final int BYTES_BEFORE_AT = 33;
+    private static final int POSITION_AT = 41;
+    private static final int EPOCH_AT = 49;
+    private static final int UNCOMMITTED_AT = 53;
+
     private static final Kind[] KINDS = Kind.values();
 
     /** The order is part of the format. */
@@ -64,8 +76,8 @@ record LogRecord(long address, ByteBuffer bytes) {
 
     /** The length that the header at this index claims, or 0 if it can't be a header. */
     static int claimedLength(ByteBuffer buffer, int index) {
-        int length = buffer.getInt(index + 4);
-        int kind = buffer.get(index + 8);
+        int length = buffer.getInt(index + LENGTH_AT);
+        int kind = buffer.get(index + KIND_AT);
         return kind >= 0 && kind < KINDS.length && length >= leastLength(KINDS[kind]) ? length : 0;
     }
 
@@ -103,7 +115,7 @@ record LogRecord(long address, ByteBuffer bytes) {
     }
 
     static void finishHeader(ByteBuffer header, byte[] rest, int seal, long unflushedBytes) {
-        header.putInt(4, header.position() + rest.length).putInt(13, (int) Math.min(unflushedBytes, Integer.MAX_VALUE));
+        header.putInt(LENGTH_AT, header.position() + rest.length).putInt(UNFLUSHED_AT, (int) Math.min(unflushedBytes, Integer.MAX_VALUE));
         CRC32C crc = new CRC32C();
         crc.update(header.array(), 4, header.position() - 4);
         crc.update(rest);
@@ -118,7 +130,7 @@ record LogRecord(long address, ByteBuffer bytes) {
     }
 
     int length() {
-        return bytes.getInt(4);
+        return bytes.getInt(LENGTH_AT);
     }
 
     long end() {
@@ -126,16 +138,16 @@ record LogRecord(long address, ByteBuffer bytes) {
     }
 
     Kind kind() {
-        return KINDS[bytes.get(8)];
+        return KINDS[bytes.get(KIND_AT)];
     }
 
     int replica() {
-        return bytes.getInt(9);
+        return bytes.getInt(REPLICA_AT);
     }
 
     /** The log was flushed up to here before this record was written. */
     long provenFlushedAddress() {
-        int unflushed = bytes.getInt(13);
+        int unflushed = bytes.getInt(UNFLUSHED_AT);
         return unflushed == Integer.MAX_VALUE ? 0 : address - unflushed;
     }
 
@@ -149,7 +161,7 @@ record LogRecord(long address, ByteBuffer bytes) {
 
     /** For BATCH, CONTROL, TRUNCATE, INSTALL and REWRITE. */
     long committedEnd() {
-        return kind() == Kind.BATCH ? bytes.getLong(41) - bytes.getInt(53) : bytes.getLong(HEADER_BYTES);
+        return kind() == Kind.BATCH ? bytes.getLong(POSITION_AT) - bytes.getInt(UNCOMMITTED_AT) : bytes.getLong(HEADER_BYTES);
     }
 
     /** The rest of the body, for CONTROL, TRUNCATE, INSTALL and REWRITE. */
@@ -162,8 +174,8 @@ record LogRecord(long address, ByteBuffer bytes) {
     /** For BATCH and CONTROL. */
     Entry entry() {
         if (kind() == Kind.BATCH) {
-            var batch = new Payload.Batch(bytes.getLong(17), batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
-            return new Entry(bytes.getLong(41), bytes.getInt(49), bytes.getLong(25), batch);
+            var batch = new Payload.Batch(bytes.getLong(PARTITION_AT), batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
+            return new Entry(bytes.getLong(POSITION_AT), bytes.getInt(EPOCH_AT), bytes.getLong(TIME_AT), batch);
         }
         return Entry.read(afterCommittedEnd());
     }
@@ -171,9 +183,9 @@ record LogRecord(long address, ByteBuffer bytes) {
     /** For BATCH and COPY. */
     CommittedBatch batch() {
         return new CommittedBatch(
-                bytes.getLong(17),
-                bytes.getLong(25),
-                bytes.getLong(33),
+                bytes.getLong(PARTITION_AT),
+                bytes.getLong(TIME_AT),
+                bytes.getLong(BYTES_BEFORE_AT),
                 batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
     }
 
@@ -183,15 +195,15 @@ record LogRecord(long address, ByteBuffer bytes) {
         int sizeBytes = length() - BATCH_HEADER_BYTES;
         return new IndexEntry(
                 replica(),
-                bytes.getLong(17),
+                bytes.getLong(PARTITION_AT),
                 Batches.baseOffset(header) + Batches.recordCount(header),
                 Batches.recordCount(header),
                 sizeBytes,
                 Batches.maxTimestamp(header),
-                bytes.getLong(25),
-                bytes.getLong(33) + sizeBytes,
+                bytes.getLong(TIME_AT),
+                bytes.getLong(BYTES_BEFORE_AT) + sizeBytes,
                 address,
-                kind() == Kind.COPY ? bytes.getInt(49) : IndexEntry.FROM_JOURNAL);
+                kind() == Kind.COPY ? bytes.getInt(EPOCH_AT) : IndexEntry.FROM_JOURNAL);
     }
 
     private byte[] batchBytes(int count) {

@@ -73,12 +73,12 @@ final class LogRecordScanner {
     /** Spares the checksumming of megabytes at every byte of a damaged stretch: only a state can be huge. */
     private boolean isPlausible(int length) {
         return length <= 4 * WINDOW_BYTES
-                || window.get(index() + 8) == LogRecord.Kind.INSTALL.ordinal()
-                || window.get(index() + 8) == LogRecord.Kind.CONTROL.ordinal();
+                || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.INSTALL.ordinal()
+                || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.CONTROL.ordinal();
     }
 
     private boolean mayFollowGap(int length) {
-        return length <= SHORT_BYTES || mayFollowGap.test(window.getInt(index() + 9));
+        return length <= SHORT_BYTES || mayFollowGap.test(window.getInt(index() + LogRecord.REPLICA_AT));
     }
 
     private int index() {
