@@ -83,7 +83,7 @@ public final class JournalState {
     /** Other threads see a batch's offsets as soon as this is called, so it must be readable by then. */
     public void apply(Entry entry) {
         if (entry.payload() instanceof Payload.Batch batch) {
-            append(entry, batch, batch.bytes().length);
+            applyBatch(entry, batch, batch.bytes().length);
             return;
         }
         advanceOver(entry);
@@ -100,7 +100,7 @@ public final class JournalState {
     }
 
     /** Applies an entry that holds a batch of this size, of which only the header need be at hand. */
-    public void append(Entry entry, Payload.Batch batch, int sizeBytes) {
+    public void applyBatch(Entry entry, Payload.Batch batch, int sizeBytes) {
         advanceOver(entry);
         partitions
                 .getOrCreate(batch.partitionId(), Partition::new)

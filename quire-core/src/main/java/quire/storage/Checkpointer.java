@@ -29,8 +29,12 @@ final class Checkpointer {
     /** In a JVM that has just started it costs far more, so this many call for a checkpoint however small they are. */
     private static final int MAX_RECORDS = 6000;
 
-    /** @param files all if it is whole, or else those that the last checkpoint lacks or may have too short */
-    private record Shelf(
+    /**
+     * What step 1 notes.
+     *
+     * @param files all if it is whole, or else those that the last checkpoint lacks or may have too short
+     */
+    private record Inventory(
             List<DataFile> files,
             List<DataFile> removed,
             List<Run> runs,
@@ -38,7 +42,8 @@ final class Checkpointer {
             Doubts.Level doubts,
             boolean whole) {}
 
-    private record Draft(Shelf shelf, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work, long records) {}
+    /** What step 2 adds. {@code work} and {@code records} are the log's at that moment. */
+    private record Draft(Inventory inventory, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work, long records) {}
 
     private final StoreParts parts;
     private final LogWriter log;
@@ -102,7 +107,7 @@ final class Checkpointer {
 
     /** Does all the steps on the calling thread, for a store that is still being opened. */
     void checkpointNow() throws IOException {
-        Draft draft = draft(shelf());
+        Draft draft = draft(takeInventory());
         write(draft);
         finish(draft);
     }
@@ -176,9 +181,9 @@ final class Checkpointer {
     private void start() {
         running = true;
         inBackground(() -> {
-            Shelf shelf = shelf();
+            Inventory inventory = takeInventory();
             parts.health().onEngine(() -> {
-                awaitingFlush = draft(shelf);
+                awaitingFlush = draft(inventory);
                 log.flush();
                 noteFlush();
             });
@@ -199,13 +204,13 @@ final class Checkpointer {
         }
     }
 
-    private Shelf shelf() {
+    private Inventory takeInventory() {
         compareFiles();
         boolean whole = files.wantsWhole();
         DataFiles.Changes changes = parts.files().takeChanges();
         List<DataFile> named = new ArrayList<>(whole ? parts.files().all() : changes.sorted());
         named.addAll(parts.files().segmentsFrom(growingSegmentAddress));
-        return new Shelf(
+        return new Inventory(
                 named,
                 whole ? List.of() : changes.removed(),
                 parts.index().runs(),
@@ -214,9 +219,9 @@ final class Checkpointer {
                 whole);
     }
 
-    private Draft draft(Shelf shelf) {
+    private Draft draft(Inventory inventory) {
         TreeMap<Long, DataFile> dataFiles = new TreeMap<>();
-        shelf.files.forEach(file -> dataFiles.put(file.address(), file));
+        inventory.files.forEach(file -> dataFiles.put(file.address(), file));
         parts.files().segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
         List<Checkpoint.ReplicaImage> images = new ArrayList<>();
         List<Memtable.Taken> memtables = new ArrayList<>();
@@ -224,7 +229,7 @@ final class Checkpointer {
         for (StoredReplica replica : replicas) {
             Holdings holdings = replica.tail().holdings();
             holdings.keepTruncations(range -> parts.files().heldAnyOf(range.fromAddress(), range.toAddress()));
-            images.add(image(replica.tail(), shelf.whole));
+            images.add(image(replica.tail(), inventory.whole));
             memtables.add(holdings.memtable().take());
             nowSeen.put(holdings.key(), new Seen(holdings.state(), replica.committedEnd()));
         }
@@ -235,13 +240,13 @@ final class Checkpointer {
                 diskId,
                 log.endAddress(),
                 parts.files().nextSortedAddress(),
-                shelf.doubts,
+                inventory.doubts,
                 dataFiles.values().stream().map(Checkpoint.FileImage::of).toList(),
-                shelf.removed.stream().map(Checkpoint.FileImage::of).toList(),
-                new ArrayList<>(shelf.runs),
+                inventory.removed.stream().map(Checkpoint.FileImage::of).toList(),
+                new ArrayList<>(inventory.runs),
                 images);
         noteSegments(checkpoint.files());
-        return new Draft(shelf, checkpoint, memtables, work(), log.records());
+        return new Draft(inventory, checkpoint, memtables, work(), log.records());
     }
 
     private Checkpoint.ReplicaImage image(JournalTail tail, boolean wholeCheckpoint) {
@@ -270,15 +275,16 @@ final class Checkpointer {
                 entries.add(taken.entries());
             }
         }
-        boolean isIndexed = draft.checkpoint.runs().size() > draft.shelf.runs.size();
+        // A write that found the disk full is repeated, and may have got past this step.
+        boolean isIndexed = draft.checkpoint.runs().size() > draft.inventory.runs.size();
         if (!entries.isEmpty() && !isIndexed) {
             draft.checkpoint.runs().add(parts.index().add(new MergedCursor(entries)));
         }
-        parts.health().indexBytes.add(files.write(draft.checkpoint, draft.shelf.whole));
-        for (DataFile file : draft.shelf.trash.dataFiles()) {
+        parts.health().indexBytes.add(files.write(draft.checkpoint, draft.inventory.whole));
+        for (DataFile file : draft.inventory.trash.dataFiles()) {
             parts.spares().dispose(file);
         }
-        for (String name : draft.shelf.trash.otherNames()) {
+        for (String name : draft.inventory.trash.otherNames()) {
             parts.disk().delete(name);
         }
         parts.trash().emptied();

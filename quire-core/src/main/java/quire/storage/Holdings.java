@@ -12,7 +12,12 @@ import quire.model.Payload;
 import quire.partition.JournalState;
 import quire.partition.Partition;
 
-/** What one replica retains, as other threads may see it. The engine thread changes it. */
+/**
+ * What one replica retains, as other threads may see it. The engine thread changes it.
+ *
+ * <p>A <i>transfer</i> is the batches that one round of catching up copies here. They count while it is open, and for good
+ * once the state that they lead up to is installed. The <i>key</i> names this replica in records and in the index.
+ */
 final class Holdings {
     static final int NO_TRANSFER = 0;
 
@@ -28,12 +33,12 @@ final class Holdings {
     }
 
     /** One value, because an install changes all three at once. */
-    private record Standing(JournalState state, int openTransfer, Set<Integer> installedTransfers) {}
+    private record Basis(JournalState state, int openTransfer, Set<Integer> installedTransfers) {}
 
     private final int key;
     private final int journal;
     private final Memtable memtable;
-    private volatile Standing standing;
+    private volatile Basis basis;
     private volatile List<Truncation> truncations;
     private volatile EarlyTrims earlyTrims = EarlyTrims.NONE;
     private volatile boolean dropped;
@@ -44,7 +49,7 @@ final class Holdings {
         this.key = key;
         this.journal = journal;
         this.memtable = new Memtable(key);
-        this.standing = new Standing(state, NO_TRANSFER, new TreeSet<>(installedTransfers));
+        this.basis = new Basis(state, NO_TRANSFER, new TreeSet<>(installedTransfers));
         this.truncations = truncations;
     }
 
@@ -65,7 +70,7 @@ final class Holdings {
     }
 
     JournalState state() {
-        return standing.state;
+        return basis.state;
     }
 
     /** Where the batches that it still holds begin. */
@@ -87,7 +92,7 @@ final class Holdings {
     /** Whether the batch is committed and untrimmed, or is waiting for an install. */
     boolean retains(IndexEntry entry) {
         long earlyStart = earlyTrims.startOffset(entry.partitionId());
-        Standing now = standing;
+        Basis now = basis;
         if (entry.isFromTransfer() && !now.installedTransfers.contains(entry.origin())) {
             return entry.origin() == now.openTransfer;
         }
@@ -121,16 +126,22 @@ final class Holdings {
     }
 
     /** @param located where the batch lies. It is indexed first, since readers may ask for it at once. */
-    void append(Entry entry, Payload.Batch batch, IndexEntry located) {
+    void applyBatch(Entry entry, Payload.Batch batch, IndexEntry located) {
         memtable.addCommitted(located);
-        state().append(entry, batch, located.sizeBytes());
+        state().applyBatch(entry, batch, located.sizeBytes());
     }
 
     void applyControl(Entry entry) {
         state().apply(entry);
         if (entry.payload() instanceof Payload.Trims || entry.payload() instanceof Payload.DeletePartitions) {
-            trimEarly(List.of());
+            noteStateTrimmed();
         }
+    }
+
+    /** Some batches have died, and the state may have reached some early trims. */
+    private void noteStateTrimmed() {
+        earlyTrims = earlyTrims.with(List.of(), state());
+        deaths++;
     }
 
     void addCopy(IndexEntry copy) {
@@ -152,28 +163,28 @@ final class Holdings {
     }
 
     int openTransfer() {
-        return standing.openTransfer;
+        return basis.openTransfer;
     }
 
     List<Integer> installedTransfers() {
-        return List.copyOf(standing.installedTransfers);
+        return List.copyOf(basis.installedTransfers);
     }
 
     /** The copies of any other transfer that wasn't installed are dead from now on. */
     void setOpenTransfer(int transfer) {
         deaths += transferBytes > 0 ? 1 : 0;
         transferBytes = 0;
-        standing = new Standing(standing.state, transfer, standing.installedTransfers);
+        basis = new Basis(basis.state, transfer, basis.installedTransfers);
     }
 
     void install(JournalState state, int transfer) {
-        Set<Integer> installed = new TreeSet<>(standing.installedTransfers);
+        Set<Integer> installed = new TreeSet<>(basis.installedTransfers);
         if (transfer != NO_TRANSFER) {
             installed.add(transfer);
         }
-        standing = new Standing(state, NO_TRANSFER, installed);
+        basis = new Basis(state, NO_TRANSFER, installed);
         transferBytes = 0;
-        trimEarly(List.of());
+        noteStateTrimmed();
     }
 
     boolean isDropped() {

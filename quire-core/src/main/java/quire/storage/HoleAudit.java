@@ -78,11 +78,11 @@ final class HoleAudit {
     }
 
     private void walkOn(Walk walk) throws IOException {
-        var progress = new PartitionReader(walk.replica, parts)
+        var search = new PartitionReader(walk.replica, parts)
                 .findHole(walk.partitionId, walk.offset, parts.config().entriesPerStep());
-        walk.offset = progress.offset();
-        walk.foundHole |= progress.foundHole();
-        if (progress.isAtEnd()) {
+        walk.offset = search.offset();
+        walk.foundHole |= search.foundHole();
+        if (search.isAtEnd()) {
             left.removeFirst();
             if (walk.foundHole) {
                 toRepeat.add(new Walk(walk.replica, walk.partitionId));

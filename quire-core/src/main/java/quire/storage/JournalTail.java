@@ -126,7 +126,7 @@ final class JournalTail {
     Entry commitNext() {
         Uncommitted next = remove(committedEnd());
         if (next.batch != null && next.entry.payload() instanceof Payload.Batch batch) {
-            holdings.append(next.entry, batch, next.batch);
+            holdings.applyBatch(next.entry, batch, next.batch);
         } else {
             holdings.applyControl(next.entry);
         }

@@ -191,20 +191,20 @@ final class PartitionReader {
     }
 
     /** @param offset where to go on from */
-    record Progress(long offset, boolean foundHole, boolean isAtEnd) {}
+    record HoleSearch(long offset, boolean foundHole, boolean isAtEnd) {}
 
     /** Checks that the index has a partition's next batches, up to and including the first hole, which it reports. */
-    Progress findHole(long partitionId, long offset, int maxBatches) throws IOException {
+    HoleSearch findHole(long partitionId, long offset, int maxBatches) throws IOException {
         try {
             return Objects.requireNonNull(untilStable(partitionId, retained -> {
                 Walk walk = new Walk(retained, Math.max(offset, retained.from()));
                 for (int i = 0; i < maxBatches && walk.offset < retained.to(); i++) {
                     walk.next();
                 }
-                return new Progress(walk.offset, false, walk.offset >= retained.to());
+                return new HoleSearch(walk.offset, false, walk.offset >= retained.to());
             }));
         } catch (Missing hole) {
-            return new Progress(hole.range.to(), true, false);
+            return new HoleSearch(hole.range.to(), true, false);
         }
     }
 

@@ -64,7 +64,7 @@ final class RecordReader {
         return bytes.flip();
     }
 
-    /** Fills a part of the whole, whose position it advances by what it could read. */
+    /** Fills a part of the whole, whose position it advances by what it could read. Returns whether that was all. */
     private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole) throws IOException {
         parts.health().readBytes.add(part.remaining());
         try {
