@@ -168,7 +168,7 @@ public final class Catalog {
         nextTopicNumber = next;
         deletedNameHashes.clear();
         deletedNameHashes.addAll(in.list(ByteReader::int32));
-        List<Tenant> listed = in.hasMore() ? in.list(Tenant::read) : List.of();
+        List<Tenant> listed = in.list(Tenant::read);
         tenants.advanceTo(
                 Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
     }

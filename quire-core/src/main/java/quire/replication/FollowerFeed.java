@@ -91,12 +91,13 @@ final class FollowerFeed {
         return nextPosition == log.end();
     }
 
-    /** @param needed whether commits wait for this follower, so that it must be fed even on a full disk */
-    void sendNews(long round, boolean needed) {
+    /** @param takesEntries false for a follower with a full disk, unless commits wait for it */
+    void sendNews(long round, boolean takesEntries) {
+        stopIfTooFarBehind();
         if (!isStreaming()) {
             return;
         }
-        while (nextPosition < log.end() && unflushedBytes < MAX_UNFLUSHED_BYTES && (needed || !progress.diskFull)) {
+        while (nextPosition < log.end() && unflushedBytes < MAX_UNFLUSHED_BYTES && takesEntries) {
             List<Entry> entries = new ArrayList<>(2);
             int bytes = 0;
             for (long position = nextPosition; position < log.end() && bytes < MAX_APPEND_BYTES; position++) {
@@ -126,6 +127,7 @@ final class FollowerFeed {
         if (++ticksSinceExchange < REPEAT_TICKS) {
             return;
         }
+        stopIfTooFarBehind();
         if (isStreaming()) {
             sendAppend(List.of(), round);
         } else {
@@ -133,11 +135,14 @@ final class FollowerFeed {
         }
     }
 
-    private boolean isStreaming() {
-        if (nextPosition != UNKNOWN && nextPosition < log.start()) {
+    private void stopIfTooFarBehind() {
+        if (isStreaming() && nextPosition < log.start()) {
             restartAt(UNKNOWN);
             send(new TooFarBehind(journal, epoch, log.start()));
         }
+    }
+
+    private boolean isStreaming() {
         return nextPosition != UNKNOWN;
     }
 
