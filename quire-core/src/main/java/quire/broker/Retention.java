@@ -1,7 +1,6 @@
 package quire.broker;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +10,6 @@ import quire.model.Payload;
 import quire.model.Topic;
 import quire.partition.DueQueue;
 import quire.partition.Partition;
-import quire.partition.ProducerTable;
 import quire.replication.JournalClock;
 import quire.storage.Replica;
 
@@ -22,21 +20,20 @@ import quire.storage.Replica;
 final class Retention {
     private static final int PARTITIONS_PER_TICK = 2000;
     private static final long RECHECK_MILLIS = 1000;
-    private static final long PRODUCER_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
-    private static final long PRODUCER_EXPIRY_STEP_MILLIS = Duration.ofHours(1).toMillis();
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Replica replica;
     private final JournalClock clock;
     private final NodeContext node;
     private final DueQueue schedule = new DueQueue();
+    private final ProducerExpiry producerExpiry;
     private boolean trimming;
-    private boolean expiringProducers;
 
     Retention(Replica replica, JournalClock clock, NodeContext node) {
         this.replica = replica;
         this.clock = clock;
         this.node = node;
+        this.producerExpiry = new ProducerExpiry(replica, node);
         replica.state().partitions().forEach(this::reschedule);
     }
 
@@ -86,55 +83,59 @@ final class Retention {
     /** @param leadership null on a follower */
     void tick(@Nullable Leadership leadership) {
         // Out of touch with the controller, this node might not have heard that a topic is to be kept for longer.
-        Leadership acting = leadership != null && leadership.isOpen() && node.hearsController() ? leadership : null;
-        if (acting != null && trimming) {
-            return;
-        }
-        long now = clock.nowMillis();
-        List<Cut> cuts = new ArrayList<>();
-        List<Long> deleted = new ArrayList<>();
-        for (Partition partition : takeDue(now)) {
-            schedule.dueBy(partition, now + RECHECK_MILLIS);
-            Topic topic = node.cluster().catalog().topic(Topic.numberOf(partition.id()));
-            if (acting != null && topic == null) {
-                deleted.add(partition.id());
-            } else if (acting != null && topic != null) {
-                long oldestKept = topic.retentionMillis() < 0 ? Long.MIN_VALUE : now - topic.retentionMillis();
-                long bytesDropped = topic.retentionBytes() < 0 ? 0 : partition.bytesEver() - topic.retentionBytes();
-                cuts.add(new Cut(partition.startOffset(), oldestKept, bytesDropped, everythingOf(partition)));
-            }
-        }
-        if (acting != null) {
-            if (!deleted.isEmpty()) {
-                acting.appendControl(new Payload.DeletePartitions(deleted));
-            }
-            if (replica.earlyTrims().isEmpty()) {
-                trim(cuts, acting);
-            } else {
-                // Only after accepted loss: the entries that trimmed these are gone, but so are the batches.
-                trimming = true;
-                acting.appendControl(new Payload.Trims(replica.earlyTrims())).thenRun(() -> trimming = false);
-            }
-            expireProducers(acting, now);
+        if (leadership == null || !leadership.isOpen() || !node.hearsController()) {
+            // Nothing is done about them, but the schedule stays ready for when this node acts.
+            takeDue(clock.nowMillis());
+        } else if (!trimming) {
+            act(leadership, clock.nowMillis());
         }
     }
 
-    private List<Partition> takeDue(long now) {
-        List<Partition> due = new ArrayList<>();
-        for (int i = 0; i < PARTITIONS_PER_TICK; i++) {
-            Partition partition = schedule.pollDue(now);
-            if (partition == null) {
-                break;
-            }
-            if (replica.state().partition(partition.id()) == partition) {
-                if (dueMillis(partition) <= now) {
-                    due.add(partition);
-                } else {
-                    reschedule(partition);
-                }
+    private void act(Leadership leadership, long now) {
+        List<Cut> cuts = new ArrayList<>();
+        List<Long> deleted = new ArrayList<>();
+        for (Partition partition : takeDue(now)) {
+            if (node.cluster().catalog().topic(Topic.numberOf(partition.id())) instanceof Topic topic) {
+                cuts.add(cutByLimits(partition, topic, now));
+            } else {
+                deleted.add(partition.id());
             }
         }
+        if (!deleted.isEmpty()) {
+            leadership.appendControl(new Payload.DeletePartitions(deleted));
+        }
+        if (replica.earlyTrims().isEmpty()) {
+            trim(cuts, leadership);
+        } else {
+            // Only after accepted loss: the entries that trimmed these are gone, but so are the batches.
+            trimming = true;
+            leadership.appendControl(new Payload.Trims(replica.earlyTrims())).thenRun(() -> trimming = false);
+        }
+        producerExpiry.expire(leadership, now);
+    }
+
+    /** Each is looked at again soon, in case nothing comes of this time. */
+    private List<Partition> takeDue(long now) {
+        List<Partition> due = new ArrayList<>();
+        for (int i = 0; i < PARTITIONS_PER_TICK && schedule.pollDue(now) instanceof Partition partition; i++) {
+            // One that has been deleted leaves the schedule here.
+            if (replica.state().partition(partition.id()) != partition) {
+                continue;
+            }
+            if (dueMillis(partition) <= now) {
+                due.add(partition);
+            } else {
+                reschedule(partition);
+            }
+        }
+        due.forEach(partition -> schedule.dueBy(partition, now + RECHECK_MILLIS));
         return due;
+    }
+
+    private Cut cutByLimits(Partition partition, Topic topic, long now) {
+        long oldestKept = topic.retentionMillis() < 0 ? Long.MIN_VALUE : now - topic.retentionMillis();
+        long bytesDropped = topic.retentionBytes() < 0 ? 0 : partition.bytesEver() - topic.retentionBytes();
+        return new Cut(partition.startOffset(), oldestKept, bytesDropped, everythingOf(partition));
     }
 
     private void trim(List<Cut> cuts, Leadership leadership) {
@@ -176,22 +177,5 @@ final class Retention {
                 partition.nextOffset(),
                 partition.bytesEver(),
                 replica.state().timeMillis());
-    }
-
-    /** A forgotten producer may go on from any sequence, so the bound costs it only the recognition of a late retry. */
-    private void expireProducers(Leadership leadership, long now) {
-        if (expiringProducers) {
-            return;
-        }
-        ProducerTable producers = replica.state().producers();
-        int limit = node.maxProducersPerJournal();
-        long staleBefore = now - now % PRODUCER_EXPIRY_STEP_MILLIS - PRODUCER_LIFETIME_MILLIS;
-        long position = producers.size() > limit
-                ? producers.expiryPosition(limit - limit / 8, NEVER)
-                : producers.expiryPosition(0, staleBefore);
-        if (position > 0) {
-            expiringProducers = true;
-            leadership.appendControl(new Payload.ExpireProducers(position)).thenRun(() -> expiringProducers = false);
-        }
     }
 }
