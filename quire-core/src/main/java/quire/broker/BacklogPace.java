@@ -15,6 +15,9 @@ final class BacklogPace {
     private static final double LEAST_SHARE = 1.0 / 16;
     private static final double FIRST_SHARE = 1.0 / 8;
     private static final double MOST_SHARE = 4;
+    private static final double CUT = 0.7;
+    private static final double GROWTH = 1.1;
+    private static final double GROWTH_WITHOUT_PRODUCERS = 2;
 
     /** Time that is saved up is spent in one burst, which producers would feel. */
     private static final long MOST_SAVED_NANOS = 2_000_000;
@@ -78,15 +81,23 @@ final class BacklogPace {
             calmNanos[(int) (calmTicks++ % CALM_TICKS_KEPT)] = slowestAckNanos;
         }
         if (!wasCalm && slowestAckNanos > tolerableNanos()) {
-            share = Math.max(share * 0.7, LEAST_SHARE);
+            share = Math.max(share * CUT, LEAST_SHARE);
         } else if (areReadsWaiting) {
-            share = Math.min(share * (slowestAckNanos < 0 ? 2 : wasCalm ? 1 : 1.1), MOST_SHARE);
+            share = Math.min(share * growth(slowestAckNanos, wasCalm), MOST_SHARE);
         } else {
             // So that the next crowd of readers starts slowly.
             share += (FIRST_SHARE - share) / 8;
         }
         ticksAtLeastShare = share < FIRST_SHARE && areReadsWaiting ? ticksAtLeastShare + 1 : 0;
         usedNanos = 0;
+    }
+
+    /** A calm tick says nothing of whether producers would feel more reading. */
+    private static double growth(long slowestAckNanos, boolean wasCalm) {
+        if (slowestAckNanos < 0) {
+            return GROWTH_WITHOUT_PRODUCERS;
+        }
+        return wasCalm ? 1 : GROWTH;
     }
 
     /** A little more than most calm ticks stay within. The rest are the machine's own hiccups. */

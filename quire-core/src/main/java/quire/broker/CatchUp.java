@@ -61,6 +61,7 @@ final class CatchUp {
         proceed();
     }
 
+    /** Asks for whatever comes next, the state or more batches, if the node's budget allows. */
     void proceed() {
         boolean throttled = firstRound && !journal.isShortOfCopies();
         if (throttled

@@ -35,6 +35,7 @@ final class RoomSearch {
         gapTicks = Math.clamp(stateBytes / BYTES_PER_TICK, SHORTEST_GAP_TICKS, LONGEST_GAP_TICKS);
     }
 
+    /** Whether the follower has been left out for so long that waiting is unlikely to free its disk. */
     boolean hasLasted() {
         return fullTicks > PATIENCE_TICKS;
     }

@@ -35,7 +35,7 @@ final class Window {
 
     /**
      * A tenant with nothing in the window always has room for one batch. Others may use their allowance while the
-     * window has room, and an equal share of it once it is full.
+     * window has room, and an equal share of it once it is full. A refusal tells the allowance that more is wanted.
      */
     boolean hasRoomFor(String tenant) {
         int[] cost = costByTenant.get(tenant);
