@@ -93,10 +93,6 @@ public final class ByteReader {
         return Map.copyOf(map);
     }
 
-    public boolean hasMore() {
-        return buffer.hasRemaining();
-    }
-
     private ByteBuffer need(int bytes) {
         if (bytes < 0 || bytes > buffer.remaining()) {
             throw new MalformedException("expected " + bytes + " more bytes, but " + buffer.remaining() + " remain");
