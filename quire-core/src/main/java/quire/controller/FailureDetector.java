@@ -8,6 +8,7 @@ import java.util.Map;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.NodeInfo.Liveness;
+import quire.model.Penalties;
 import quire.model.Ticks;
 
 /** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
@@ -31,13 +32,13 @@ final class FailureDetector {
         }
     }
 
-    /** Outlasts a node's restarts, so that one which keeps failing waits longer each time before it leads again. */
-    private record Probation(long untilTick, int ticks) {}
-
     private final int silenceTicks;
     private final long graceTicks;
     private final Map<Integer, Watch> watches = new HashMap<>();
-    private final Map<Integer, Probation> probations = new HashMap<>();
+
+    /** They outlast a node's restarts, so that one which keeps failing waits longer each time before it leads again. */
+    private final Penalties<Integer> probations = new Penalties<>(FIRST_PROBATION_TICKS, MAX_PROBATION_TICKS);
+
     private final Map<Integer, Long> startTicks = new HashMap<>();
     private long tick;
 
@@ -120,20 +121,12 @@ final class FailureDetector {
 
     /** The node has just come back, or has shown itself unfit to lead. */
     void putOnProbation(int node) {
-        Probation last = probations.get(node);
-        if (last != null && tick < last.untilTick()) {
-            return;
-        }
-        int ticks = last != null && tick < last.untilTick() + MAX_PROBATION_TICKS
-                ? Math.min(2 * last.ticks(), MAX_PROBATION_TICKS)
-                : FIRST_PROBATION_TICKS;
-        probations.put(node, new Probation(tick + ticks, ticks));
+        probations.impose(node, tick);
     }
 
     /** Whether it is worth moving work to the node when nothing forces a move. */
     boolean isTrusted(NodeInfo node) {
-        Probation probation = probations.get(node.id());
-        return node.takesWork() && isResponsive(node) && (probation == null || tick >= probation.untilTick());
+        return node.takesWork() && isResponsive(node) && !probations.isSittingOut(node.id(), tick);
     }
 
     /** Whether it has answered lately. A node may be neither responsive nor yet fenced. */

@@ -27,7 +27,7 @@ final class Membership {
     private final JournalLog log;
     private final long epochStartEnd;
     private final Surroundings node;
-    private final Probation probation;
+    private final JoinGate gate;
     private long tick;
     private @Nullable JournalRequest lastRequest;
     private long lastRequestTick;
@@ -39,7 +39,7 @@ final class Membership {
         this.log = log;
         this.epochStartEnd = log.end();
         this.node = node;
-        this.probation = new Probation(log, epochStartEnd);
+        this.gate = new JoinGate(log, epochStartEnd);
     }
 
     /** Null if that incarnation isn't running. */
@@ -66,9 +66,9 @@ final class Membership {
             }
             progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
         }
-        feeds.values().forEach(feed -> probation.observe(feed, set.awaited().contains(feed.progress.member)));
+        feeds.values().forEach(feed -> gate.observe(feed, set.awaited().contains(feed.progress.member)));
         review(topology);
-        probation.markCommittedEnd();
+        gate.markCommittedEnd();
     }
 
     void review(Topology topology) {
@@ -79,7 +79,7 @@ final class Membership {
             return;
         }
         set.stopJoining(member -> !isSound(progressOf(member), topology))
-                .forEach(member -> probation.holdBack(member, tick));
+                .forEach(member -> gate.holdBack(member, tick));
         if (node.hearsController()) {
             admitJoiners(agreed, topology);
         }
@@ -109,11 +109,12 @@ final class Membership {
                 agreed.stream().filter(progress -> !isLagging(progress)).count() < JournalRow.MIN_COPIES;
         for (FollowerFeed feed : feeds.values()) {
             Progress progress = feed.progress;
-            if (set.awaited().contains(progress.member) || !probation.hasCaughtUp(feed)) {
+            if (set.awaited().contains(progress.member) || !gate.hasCaughtUp(feed)) {
                 continue;
             }
-            probation.startTrial(progress, tick);
-            if (shortHanded || (probation.isOver(feed, tick) && isOnDuty(progress, topology) && !progress.diskFull)) {
+            gate.startTrial(progress, tick);
+            if (shortHanded
+                    || (gate.hasWaitedEnough(feed, tick) && isOnDuty(progress, topology) && !progress.diskFull)) {
                 progress.forgive();
                 set.startJoining(progress.member);
             }
@@ -131,7 +132,7 @@ final class Membership {
                 continue;
             }
             if (isLagging(progress)) {
-                probation.holdBack(progress.member, tick);
+                gate.holdBack(progress.member, tick);
             } else if (isOnDuty(progress, topology) && (!progress.diskFull || own.diskFull)) {
                 wanted.add(progress.member);
             } else {

@@ -43,7 +43,8 @@ final class Checkpointer {
             boolean whole) {}
 
     /** What step 2 adds. {@code work} and {@code records} are the log's at that moment. */
-    private record Draft(Inventory inventory, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work, long records) {}
+    private record Draft(
+            Inventory inventory, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work, long records) {}
 
     private final StoreParts parts;
     private final LogWriter log;

@@ -115,7 +115,8 @@ record LogRecord(long address, ByteBuffer bytes) {
     }
 
     static void finishHeader(ByteBuffer header, byte[] rest, int seal, long unflushedBytes) {
-        header.putInt(LENGTH_AT, header.position() + rest.length).putInt(UNFLUSHED_AT, (int) Math.min(unflushedBytes, Integer.MAX_VALUE));
+        header.putInt(LENGTH_AT, header.position() + rest.length)
+                .putInt(UNFLUSHED_AT, (int) Math.min(unflushedBytes, Integer.MAX_VALUE));
         CRC32C crc = new CRC32C();
         crc.update(header.array(), 4, header.position() - 4);
         crc.update(rest);
@@ -161,7 +162,9 @@ record LogRecord(long address, ByteBuffer bytes) {
 
     /** For BATCH, CONTROL, TRUNCATE, INSTALL and REWRITE. */
     long committedEnd() {
-        return kind() == Kind.BATCH ? bytes.getLong(POSITION_AT) - bytes.getInt(UNCOMMITTED_AT) : bytes.getLong(HEADER_BYTES);
+        return kind() == Kind.BATCH
+                ? bytes.getLong(POSITION_AT) - bytes.getInt(UNCOMMITTED_AT)
+                : bytes.getLong(HEADER_BYTES);
     }
 
     /** The rest of the body, for CONTROL, TRUNCATE, INSTALL and REWRITE. */

@@ -1,16 +1,15 @@
 package quire.replication;
 
-import java.util.HashMap;
-import java.util.Map;
 import quire.model.JournalLog;
 import quire.model.Member;
+import quire.model.Penalties;
 import quire.model.Ticks;
 
 /**
  * Decides when commits may start to wait for a follower that is outside the in-sync set. It must have caught up; then
  * follow on trial for a moment; and, if it stalled the journal before, sit out a hold.
  */
-final class Probation {
+final class JoinGate {
     /** The most that commits are made to wait for a follower that can't draw level by itself, and after how long. */
     private static final int TRAIL_TICKS = Ticks.ofMillis(500);
 
@@ -22,16 +21,14 @@ final class Probation {
     private static final int FIRST_HOLD_TICKS = Ticks.PER_SECOND;
     private static final int MAX_HOLD_TICKS = 30 * Ticks.PER_SECOND;
 
-    private record Hold(long untilTick, int ticks) {}
-
     private final JournalLog log;
     private final long epochStartEnd;
-    private final Map<Member, Hold> holds = new HashMap<>();
+    private final Penalties<Member> holds = new Penalties<>(FIRST_HOLD_TICKS, MAX_HOLD_TICKS);
 
     /** The committed end at each of the last few ticks, the latest first. */
     private final long[] committedEnds = new long[TRAIL_TICKS];
 
-    Probation(JournalLog log, long epochStartEnd) {
+    JoinGate(JournalLog log, long epochStartEnd) {
         this.log = log;
         this.epochStartEnd = epochStartEnd;
     }
@@ -62,21 +59,14 @@ final class Probation {
     }
 
     /** Whether one whose trial has started has served both that and any hold. Long trailing counts as a trial. */
-    boolean isOver(FollowerFeed feed, long tick) {
-        Hold hold = holds.get(feed.progress.member);
+    boolean hasWaitedEnough(FollowerFeed feed, long tick) {
         return (isOutrun(feed) || tick >= feed.progress.trialStartTick + TRIAL_TICKS)
-                && (hold == null || tick >= hold.untilTick());
+                && !holds.isSittingOut(feed.progress.member, tick);
     }
 
-    /** Keeps a replica that stalled the journal from stalling it again at once. Each relapse doubles the hold. */
+    /** Keeps a replica that stalled the journal from stalling it again at once. */
     void holdBack(Member member, long tick) {
-        Hold last = holds.get(member);
-        if (last == null || tick >= last.untilTick() + MAX_HOLD_TICKS) {
-            holds.put(member, new Hold(tick + FIRST_HOLD_TICKS, FIRST_HOLD_TICKS));
-        } else if (tick >= last.untilTick()) {
-            int ticks = Math.min(2 * last.ticks(), MAX_HOLD_TICKS);
-            holds.put(member, new Hold(tick + ticks, ticks));
-        }
+        holds.impose(member, tick);
     }
 
     /** A journal that fills its links leaves a follower nothing to gain with, until commits wait for that one too. */
