@@ -17,9 +17,28 @@ The in-sync set was a pair: one disk emptied, the other an old copy. The old one
   member's log, the controller strikes the members' disks from the row. The journal then says that it waits for an
   operator, also after the witness has gone. With one intact disk, the election gives the third replica 5 s to appear.
 
-It catches the case that we saw. It misses an old copy that is newer than the third replica's, and a third replica that
-comes later; that one's node may then stop on entries that contradict its own. For these, the controller only warns that
-it has elected a log for which no second disk vouches.
+It catches the case that we saw. It misses an old copy that is newer than the third replica's. No disk then holds any trace
+of what was lost, and the controller only warns that it has elected a log for which no second disk vouches.
+
+## A witness that comes late
+
+At first a third replica that returned after the election was simply taken on. Replication assumes that committed entries
+agree, so it kept its own, and then either stopped on an offset that didn't follow, or joined the set with other messages
+than the leader's at the same offsets.
+
+- *Erase any replica that was away when a doubtful log was elected.* That is silent, destroys the only proof, and would
+  also follow every emptied disk.
+- *Compare with the leader's recent entries.* They reach back seconds, and the witness may be away for minutes.
+- *Remember where epochs began.* Chosen. The journal's state keeps the last 64 (`EpochStarts`), so they pass through
+  checkpoints and copies. A follower names the epoch of its last committed entry, and the leader looks that position up
+  (`Forks`).
+
+If they differ, the follower is fed nothing, and the controller takes the leader away and empties the set, as above.
+Stopping a journal that works is harsh, but only an operator may accept loss, and its consumers need checking. Accepting it
+goes on from the newer history.
+
+**Left open:** what was written between the election and the witness's return has reused the lost offsets. A witness that
+has been away for more than 64 epochs is not checked.
 
 ## Scrubbing the controller
 

@@ -152,6 +152,11 @@ final class HostedJournal {
             if (leadership != null && node.cluster().topology().isRunning(from)) {
                 leaveRole();
             }
+        } else if (leadership != null
+                && message instanceof ReplicationMessage.LogShape shape
+                && Forks.isForked(replica, shape)) {
+            // It is fed nothing, so it never joins the set. It is probed again, which repeats this report.
+            node.ask(new JournalRequest.ReportFork(id(), row.epoch(), from.node()));
         } else if (leadership != null) {
             leadership.leader().onMessage(from, message);
             node.stir(this);

@@ -7,6 +7,7 @@ import java.util.Optional;
 import quire.model.AdminResult;
 import quire.model.JournalRequest;
 import quire.model.JournalRequest.ProposeInSync;
+import quire.model.JournalRequest.ReportFork;
 import quire.model.JournalRequest.ReportLog;
 import quire.model.JournalRequest.Resign;
 import quire.model.JournalRow;
@@ -47,6 +48,9 @@ final class Elections {
             when row.isLedBy(from) && resign.epoch() == row.epoch() -> resign(from, resign, row, draft);
             case ReportLog report
             when !row.hasLeader() && report.epoch() == row.epoch() -> recovery.record(from, report);
+            // A leader of an earlier epoch can be contradicted without anything being lost.
+            case ReportFork fork
+            when row.isLedBy(from) && fork.epoch() == row.epoch() -> draft.put(Recovery.halt(row, fork.witness()));
             default -> {}
         }
     }

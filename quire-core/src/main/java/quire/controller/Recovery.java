@@ -104,6 +104,22 @@ final class Recovery {
         return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());
     }
 
+    /** For a witness that came after the election. No member is left to elect, so only accepted loss gives a leader. */
+    static JournalRow halt(JournalRow row, int witness) {
+        LOG.error(
+                "Journal {} has lost acknowledged messages: node {} has committed entries that leader {} lacks, and their"
+                        + " offsets may have been given to other messages. It serves nothing until you run `quire journal"
+                        + " accept-loss {}`, which erases that node's replica.",
+                row.id(),
+                witness,
+                row.leader(),
+                row.id());
+        return row.withLeader(JournalRow.NOBODY)
+                .withInSync(row.inSync().stream()
+                        .map(member -> Member.placeholder(member.node()))
+                        .toList());
+    }
+
     Optional<JournalRow> electAcceptingLoss(JournalRow row, Topology topology) {
         return answers(row, topology).stream()
                 .max(BY_LENGTH)

@@ -24,6 +24,9 @@ public sealed interface JournalRequest {
      */
     record ReportLog(int journal, int epoch, int lastEpoch, long end, long committedEnd) implements JournalRequest {}
 
+    /** The leader of this epoch has met a replica, the witness, that has committed entries which its own log lacks. */
+    record ReportFork(int journal, int epoch, int witness) implements JournalRequest {}
+
     static void write(JournalRequest request, ByteWriter out) {
         out.int32(request.journal());
         switch (request) {
@@ -31,6 +34,7 @@ public sealed interface JournalRequest {
             case Resign r -> out.int8(1).int32(r.epoch()).int32(r.successor()).bool(r.unfit());
             case ReportLog r ->
                 out.int8(2).int32(r.epoch()).int32(r.lastEpoch()).int64(r.end()).int64(r.committedEnd());
+            case ReportFork r -> out.int8(3).int32(r.epoch()).int32(r.witness());
         }
     }
 
@@ -41,6 +45,7 @@ public sealed interface JournalRequest {
             case 0 -> new ProposeInSync(journal, in.int32(), in.list(Member::read));
             case 1 -> new Resign(journal, in.int32(), in.int32(), in.bool());
             case 2 -> new ReportLog(journal, in.int32(), in.int32(), in.int64(), in.int64());
+            case 3 -> new ReportFork(journal, in.int32(), in.int32());
             default -> throw new MalformedException("unknown kind of journal request " + tag);
         };
     }

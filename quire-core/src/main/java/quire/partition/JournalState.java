@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
@@ -23,6 +24,7 @@ public final class JournalState {
 
     private final PartitionMap<Partition> partitions = new PartitionMap<>();
     private final ProducerTable producers = new ProducerTable();
+    private final EpochStarts epochStarts = new EpochStarts();
     private long position;
     private int epoch;
     private long timeMillis;
@@ -38,6 +40,11 @@ public final class JournalState {
     /** The last applied entry's epoch, or 0. */
     public int epoch() {
         return epoch;
+    }
+
+    /** The epoch of the entry just before a position up to {@link #position}; empty if many epochs have passed since. */
+    public OptionalInt epochBefore(long end) {
+        return epochStarts.epochBefore(end);
     }
 
     /** The last applied entry's journal time, or 0. */
@@ -115,6 +122,9 @@ public final class JournalState {
     private void advanceOver(Entry entry) {
         if (entry.position() != position) {
             throw new IllegalStateException("expected entry " + position + ", not " + entry.position());
+        }
+        if (entry.epoch() != epoch) {
+            epochStarts.add(entry.epoch(), position);
         }
         position++;
         epoch = entry.epoch();
@@ -199,6 +209,7 @@ public final class JournalState {
         for (int i = 0; i < present.size(); i++) {
             present.get(i).write(words, Partition.WORDS * i);
         }
+        epochStarts.write(out);
         return out.int64(position)
                 .int32(epoch)
                 .int64(timeMillis)
@@ -230,6 +241,7 @@ public final class JournalState {
     public void applyChanges(ByteBuffer changes) {
         ByteReader in = new ByteReader(changes);
         producers.readChanges(in);
+        epochStarts.read(in);
         position = in.int64();
         epoch = in.int32();
         timeMillis = in.int64();

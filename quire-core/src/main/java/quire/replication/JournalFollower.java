@@ -44,7 +44,7 @@ public final class JournalFollower {
                 runs.add(new Run(log.epochBefore(end), end));
             }
         }
-        node.send(leader, new LogShape(journal, epoch, log.committedEnd(), runs));
+        node.send(leader, new LogShape(journal, epoch, log.committedEnd(), log.epochBefore(log.committedEnd()), runs));
     }
 
     /** Whether the leader's entries before a position are already here. */

@@ -23,8 +23,13 @@ public sealed interface ReplicationMessage extends Message {
     /** Asks for a {@link LogShape}. */
     record Probe(int journal, int epoch) implements ReplicationMessage {}
 
-    /** A follower's log: the committed part, on which all replicas agree, and the epochs of what follows. */
-    record LogShape(int journal, int epoch, long committedEnd, List<Run> uncommitted) implements ReplicationMessage {}
+    /**
+     * A follower's log: the committed part, on which all replicas agree, and the epochs of what follows.
+     *
+     * @param committedEpoch that of the last committed entry, by which the leader checks that they do agree
+     */
+    record LogShape(int journal, int epoch, long committedEnd, int committedEpoch, List<Run> uncommitted)
+            implements ReplicationMessage {}
 
     /** Entries of one epoch, from the end of the previous run. */
     record Run(int epoch, long end) {}
@@ -64,6 +69,7 @@ public sealed interface ReplicationMessage extends Message {
             case LogShape m ->
                 head(1, out)
                         .int64(m.committedEnd())
+                        .int32(m.committedEpoch())
                         .list(m.uncommitted(), (run, o) -> o.int32(run.epoch()).int64(run.end()));
             case Append m ->
                 head(2, out)
@@ -93,7 +99,7 @@ public sealed interface ReplicationMessage extends Message {
         int epoch = in.int32();
         return switch (tag - FIRST_TAG) {
             case 0 -> new Probe(journal, epoch);
-            case 1 -> new LogShape(journal, epoch, in.int64(), in.list(i -> new Run(i.int32(), i.int64())));
+            case 1 -> new LogShape(journal, epoch, in.int64(), in.int32(), in.list(i -> new Run(i.int32(), i.int64())));
             case 2 ->
                 new Append(
                         journal,

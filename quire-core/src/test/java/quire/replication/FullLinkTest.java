@@ -83,7 +83,7 @@ class FullLinkTest {
         var elected = new JournalLeader(
                 row, new Topology(nodes, List.of(row)), log, new JournalClock(() -> 0, 0), new Recorder());
         for (Member follower : List.of(IN_SYNC, BEHIND)) {
-            elected.onMessage(follower, new ReplicationMessage.LogShape(0, 1, 0, List.of()));
+            elected.onMessage(follower, new ReplicationMessage.LogShape(0, 1, 0, 0, List.of()));
         }
         return elected;
     }

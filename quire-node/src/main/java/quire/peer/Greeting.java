@@ -17,9 +17,9 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
     private static final int MAGIC = 0x51_55_49_52;
 
     /** The newest version of the messages that this build speaks, and the oldest that it still understands. */
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
-    private static final int OLDEST_VERSION = 3;
+    private static final int OLDEST_VERSION = 4;
 
     void write(ByteWriter out) {
         out.int32(MAGIC)

@@ -54,6 +54,11 @@ public final class SimulatedPartition {
         return cluster.consensus.committed().catalog().isDeleted(lastKnownTopic.number());
     }
 
+    /** For stories that go beyond the faults that are promised for, and make their own checks. */
+    public void forfeitPromises() {
+        cluster.invariants.journal(journal()).forfeited = true;
+    }
+
     boolean keepsPromises() {
         return !cluster.invariants.journal(journal()).forfeited;
     }

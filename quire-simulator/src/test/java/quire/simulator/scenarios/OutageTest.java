@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Message;
@@ -158,6 +160,34 @@ class OutageTest extends OneJournalStory {
         cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
         cluster.healAndSettle();
         assertThat(orders.consumeAll()).containsExactly("paid", "packed");
+    }
+
+    /** The others have by then written less than C had, or more, or so much that C would have to copy partitions. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 300})
+    void aThirdReplicaThatComesTooLateToPreventTheLossStillStopsTheJournal(int messagesSince) {
+        spoilBothInSyncDisks();
+        orders.forfeitPromises();
+        a.start();
+        b.start();
+        cluster.runUntil(orders::isServed, ofSeconds(15));
+        var kept = orders.fill(messagesSince);
+        if (messagesSince > 5) {
+            cluster.runFor(ofSeconds(10));
+            List.of(a, b).forEach(SimulatedNode::losePower);
+            List.of(a, b).forEach(SimulatedNode::start);
+            cluster.runUntil(orders::isServed, ofSeconds(15));
+        }
+
+        c.start();
+        assertItKeepsWaiting();
+        assertThat(c.isRunning()).isTrue();
+        assertThat(List.of(a, b, c)).allMatch(node -> orders.ledBy(node) == null);
+        assertThat(a.statusOf(orders).waitingFor()).contains("accept-loss");
+
+        cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
+        orders.awaitInSync(a, b, c);
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(kept);
     }
 
     @Test
