@@ -74,6 +74,21 @@ groups:
           summary: "One write in a hundred on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
           runbook: Hot tenant
 
+      - alert: QuireSlowDisk
+        expr: histogram_quantile(0.99, rate(quire_flush_latency_seconds_bucket[5m])) > 0.2
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One flush in a hundred on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
+          runbook: Lost node
+
+      - alert: QuireSlowFailover
+        expr: histogram_quantile(1, sum by (le) (increase(quire_failover_seconds_bucket[15m]))) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "A journal was without a leader for up to {{ $value | humanizeDuration }}."
+          runbook: Lost quorum
+
       # A restart changes a journal's leader twice, and a rolling one does so for each of its three replicas.
       - alert: QuireLeadersFlapping
         expr: count(max by (journal) (delta(quire_journal_epoch[15m])) > 12) > 0

@@ -1,6 +1,7 @@
 package quire.broker;
 
 import java.util.List;
+import quire.model.Histogram;
 import quire.storage.Store;
 
 /**
@@ -8,7 +9,7 @@ import quire.storage.Store;
  *
  * @param notReady why the node isn't in sync on all its journals; empty if it is
  * @param busiestTenants a bounded list, over the last few seconds
- * @param events the latest changes of leader and liveness in the whole cluster, oldest first
+ * @param events the latest changes of leader and liveness in the whole cluster, and this node's own, oldest first
  */
 public record BrokerStatus(
         Standing standing,
@@ -57,10 +58,10 @@ public record BrokerStatus(
     /**
      * Totals since the node started.
      *
-     * @param takeovers how often this node became a journal's leader
-     * @param takeoverMillis the time from each election to serving, added up
-     * @param ackLatency how many acknowledgements took under 2^i microseconds, but not under half that
+     * @param takeovers how often this node became a journal's leader, for whatever reason
      * @param replicationMessages sent to other nodes
+     * @param ackLatency from each batch's arrival to its commit
+     * @param failovers for each journal taken over from a lost leader, from that one's last sign of life to serving
      */
     public record Counters(
             long batches,
@@ -68,17 +69,19 @@ public record BrokerStatus(
             long bytes,
             long refusals,
             long takeovers,
-            long takeoverMillis,
             long inSyncChanges,
             long replicationMessages,
             long copiedBytes,
             long metadataCommits,
             long metadataBytes,
-            long ackMicros,
-            List<Long> ackLatency) {}
+            Histogram ackLatency,
+            Histogram failovers) {}
 
     public record TenantLoad(String tenant, long bytesPerSecond) {}
 
-    /** @param agoMillis how long before this status it happened */
-    public record Event(long agoMillis, String text) {}
+    /**
+     * @param agoMillis how long before this status it happened
+     * @param own whether it is about this node, so that no other node has noted it
+     */
+    public record Event(long agoMillis, String text, boolean own) {}
 }

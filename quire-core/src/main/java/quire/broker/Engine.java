@@ -54,6 +54,7 @@ public final class Engine implements Broker {
     public void receive(Member from, Message message) {
         if (from.node() != nodeId()) {
             node.contact().heardPeer();
+            node.telemetry().failovers().heard(from, host.elapsedNanos());
         }
         switch (message) {
             case ReplicationMessage replication ->
@@ -82,6 +83,7 @@ public final class Engine implements Broker {
     /** A connection to that incarnation has broken. */
     public void onBroken(Member peer) {
         if (suspicions.onBroken(peer, topology)) {
+            node.telemetry().failovers().onBroken(peer, host.elapsedNanos());
             node.send(peer.node(), new ControlMessage.Knock(false));
         }
     }
@@ -139,6 +141,7 @@ public final class Engine implements Broker {
         topology = node.cluster().topology();
         if (!topology.equals(before)) {
             host.topologyChanged(topology);
+            node.telemetry().failovers().onMetadata(before, topology, host.elapsedNanos());
             if (feed.isRegistered()) {
                 journals.align(topology);
             } else {
@@ -167,7 +170,7 @@ public final class Engine implements Broker {
         node.window().tick();
         journals.all().forEach(HostedJournal::tick);
         node.store().tick(host.elapsedNanos() / 1_000_000);
-        node.telemetry().tick();
+        node.telemetry().tick(host.elapsedNanos());
         reviewStanding();
         reviewSpace();
         node.turn().endSoon();
@@ -197,16 +200,16 @@ public final class Engine implements Broker {
             space = node.store().space();
             note(
                     switch (space) {
-                        case ENOUGH -> "The disk has enough room again";
-                        case LOW -> "The disk is running low; add space or shorten retention";
+                        case ENOUGH -> "This node has enough disk space again";
+                        case LOW -> "This node is running low on disk space; add space or shorten retention";
                         case FULL ->
-                            "The disk is full; this node takes no messages until retention or an operator frees space";
+                            "This node takes no messages while its disk is full; add space or shorten retention";
                     });
         }
     }
 
     private void note(String text) {
-        node.telemetry().note(text, host.elapsedNanos());
+        node.telemetry().noteOwn(text, host.elapsedNanos());
     }
 
     /** Starts passing on this node's journals, ahead of a clean stop. */

@@ -118,7 +118,7 @@ final class Leadership implements LedJournal {
 
     private void noteTakeover() {
         long nanos = node.host().elapsedNanos() - electedNanos;
-        node.telemetry().tookOver(nanos);
+        node.telemetry().tookOver(journal.id(), electedNanos + nanos);
         if (epoch > 1) {
             LOG.info(
                     "Took over journal {} in {} ms, {} ms after its last entry",

@@ -18,7 +18,7 @@ final class NodeContext implements Surroundings {
     private final Host host;
     private final Store store;
     private final ClusterState cluster = new ClusterState();
-    private final Telemetry telemetry = new Telemetry();
+    private final Telemetry telemetry;
     private final Listeners listeners = new Listeners();
     private final ControllerContact contact = new ControllerContact();
     private final FollowerDelays followerDelays = new FollowerDelays();
@@ -33,6 +33,7 @@ final class NodeContext implements Surroundings {
         this.config = config;
         this.host = host;
         this.store = store;
+        this.telemetry = new Telemetry(config.self().node());
         this.window = new Window(config.windowBytes());
         this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);

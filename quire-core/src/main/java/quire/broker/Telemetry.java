@@ -1,7 +1,6 @@
 package quire.broker;
 
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import quire.broker.BrokerStatus.Event;
 import quire.broker.BrokerStatus.TenantLoad;
 import quire.controller.NodeReport.Commits;
 import quire.model.Batches;
+import quire.model.Histogram;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Ticks;
@@ -27,6 +27,8 @@ final class Telemetry {
     /** Tenants are charged only each time this many bytes have passed, which finds the busy ones at little cost. */
     private static final int SAMPLE_BYTES = 8 << 10;
 
+    private record Noted(long atNanos, String text, boolean own) {}
+
     long refusals;
     long inSyncChanges;
     long replicationMessages;
@@ -37,14 +39,21 @@ final class Telemetry {
     private long messages;
     private long bytes;
     private long takeovers;
-    private long takeoverNanos;
-    private long ackMicros;
-    private final long[] ackLatency = new long[26];
-    private final ArrayDeque<Map.Entry<Long, String>> events = new ArrayDeque<>();
+    private final Histogram.Recorder ackLatency = new Histogram.Recorder();
+    private final FailoverTimer failovers;
+    private final ArrayDeque<Noted> events = new ArrayDeque<>();
     private final Map<String, Long> sampledBytes = new HashMap<>();
     private List<TenantLoad> busiest = List.of();
     private Commits reported = new Commits(0, 0);
     private long tick;
+
+    Telemetry(int self) {
+        this.failovers = new FailoverTimer(self);
+    }
+
+    FailoverTimer failovers() {
+        return failovers;
+    }
 
     void acknowledged(Write write, long nowNanos) {
         long samples = (bytes + write.batch().length) / SAMPLE_BYTES - bytes / SAMPLE_BYTES;
@@ -54,21 +63,19 @@ final class Telemetry {
         batches++;
         messages += Batches.recordCount(write.batch());
         bytes += write.batch().length;
-        long micros = Math.max(0, nowNanos - write.arrivedNanos()) / 1000;
-        ackMicros += micros;
-        ackLatency[Math.min(ackLatency.length - 1, Long.SIZE - Long.numberOfLeadingZeros(micros))]++;
+        ackLatency.record(nowNanos - write.arrivedNanos());
     }
 
     /** Those since the last call. */
     Commits takeCommits() {
         Commits before = reported;
-        reported = new Commits(batches, ackMicros);
-        return new Commits(batches - before.batches(), ackMicros - before.micros());
+        reported = new Commits(batches, ackLatency.sumMicros());
+        return new Commits(batches - before.batches(), reported.micros() - before.micros());
     }
 
-    void tookOver(long nanos) {
+    void tookOver(int journal, long nowNanos) {
         takeovers++;
-        takeoverNanos += nanos;
+        failovers.onServing(journal, nowNanos);
     }
 
     /** One line for each node that came or went, and one for all the leaders that changed. */
@@ -104,15 +111,25 @@ final class Telemetry {
         }
     }
 
-    void note(String text, long nowNanos) {
-        LOG.info(text);
-        events.add(Map.entry(nowNanos, text));
+    /** Something that only this node knows. */
+    void noteOwn(String text, long nowNanos) {
+        keep(new Noted(nowNanos, text, true));
+    }
+
+    private void note(String text, long nowNanos) {
+        keep(new Noted(nowNanos, text, false));
+    }
+
+    private void keep(Noted event) {
+        LOG.info(event.text());
+        events.add(event);
         if (events.size() > EVENTS_KEPT) {
             events.remove();
         }
     }
 
-    void tick() {
+    void tick(long nowNanos) {
+        failovers.tell(text -> noteOwn(text, nowNanos));
         if (++tick % (SAMPLE_SECONDS * Ticks.PER_SECOND) == 0) {
             busiest = sampledBytes.entrySet().stream()
                     .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
@@ -130,14 +147,13 @@ final class Telemetry {
                 bytes,
                 refusals,
                 takeovers,
-                takeoverNanos / 1_000_000,
                 inSyncChanges,
                 replicationMessages,
                 copiedBytes,
                 metadataCommits,
                 metadataBytes,
-                ackMicros,
-                Arrays.stream(ackLatency).boxed().toList());
+                ackLatency.snapshot(),
+                failovers.durations());
     }
 
     List<TenantLoad> busiestTenants() {
@@ -146,7 +162,7 @@ final class Telemetry {
 
     List<Event> events(long nowNanos) {
         return events.stream()
-                .map(event -> new Event((nowNanos - event.getKey()) / 1_000_000, event.getValue()))
+                .map(event -> new Event((nowNanos - event.atNanos()) / 1_000_000, event.text(), event.own()))
                 .toList();
     }
 }

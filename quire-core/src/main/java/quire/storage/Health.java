@@ -6,12 +6,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import quire.model.Entry;
+import quire.model.Histogram;
 import quire.model.OffsetRange;
 
 /** What all parts of a store share: its counters, its listener, and whether it may still touch the disk. */
 final class Health {
-    final LongAdder flushes = new LongAdder();
-    final LongAdder flushNanos = new LongAdder();
+    final Histogram.Recorder flushLatency = new Histogram.Recorder();
     final LongAdder logBytes = new LongAdder();
     final LongAdder splitBytes = new LongAdder();
     final LongAdder indexBytes = new LongAdder();

@@ -77,8 +77,7 @@ final class LogFlusher {
         }
         long after = flushedAddress;
         health.logBytes.add(after - before);
-        health.flushes.increment();
-        health.flushNanos.add(System.nanoTime() - startNanos);
+        health.flushLatency.record(System.nanoTime() - startNanos);
         health.onEngine(() -> onFlushed.accept(after));
     }
 }

@@ -251,8 +251,7 @@ public final class LogStore implements Store {
     public StoreStats stats() {
         Health health = parts.health();
         return new StoreStats(
-                health.flushes.sum(),
-                health.flushNanos.sum(),
+                health.flushLatency.snapshot(),
                 health.logBytes.sum(),
                 health.splitBytes.sum(),
                 health.indexBytes.sum(),

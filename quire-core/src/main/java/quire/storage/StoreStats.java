@@ -1,16 +1,17 @@
 package quire.storage;
 
+import quire.model.Histogram;
+
 /**
  * What a store has done since it was opened, and how it stands.
  *
- * @param flushNanos the time that all the flushes took together
+ * @param flushLatency of each write and flush of the log
  * @param splitBytes written by splitting and merging data files
  * @param indexBytes written to indexes and checkpoints
  * @param recoveryMillis how long opening took
  */
 public record StoreStats(
-        long flushes,
-        long flushNanos,
+        Histogram flushLatency,
         long logBytes,
         long splitBytes,
         long indexBytes,

@@ -114,7 +114,7 @@ public final class StoreBenchmark {
                     stats.logBytes() >> 20,
                     stats.splitBytes() >> 20,
                     stats.indexBytes() >> 20,
-                    stats.flushNanos() / stats.flushes() / 1000);
+                    stats.flushLatency().sumMicros() / stats.flushLatency().count());
         }
         return tick;
     }

@@ -13,6 +13,7 @@ import quire.broker.BrokerStatus.Damage;
 import quire.broker.Standing;
 import quire.model.Address;
 import quire.model.Catalog;
+import quire.model.Histogram;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -87,7 +88,8 @@ final class Scene {
 
     private static NodeReport report(
             int id, Standing standing, QuorumStatus quorum, BrokerStatus.ReplicaStatus... replicas) {
-        var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, List.of());
+        Histogram none = new Histogram.Recorder().snapshot();
+        var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, none, none);
         var engine = new BrokerStatus(
                 standing, List.of(), Store.Space.ENOUGH, List.of(replicas), counters, List.of(), List.of());
         return new NodeReport(
@@ -96,6 +98,6 @@ final class Scene {
                 standing == Standing.SERVING ? List.of() : List.of("starting"),
                 engine,
                 CONTROLLERS.contains(id) ? quorum : null,
-                new StoreStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+                new StoreStats(none, 0, 0, 0, 0, 0, 0, 0, 0, 0));
     }
 }

@@ -184,7 +184,7 @@ final class Schedule {
     private long traffic() {
         return cluster.network().replicationMessages()
                 + cluster.metadataVersion()
-                + stores().mapToLong(StoreStats::flushes).sum();
+                + stores().mapToLong(stats -> stats.flushLatency().count()).sum();
     }
 
     private Stream<StoreStats> stores() {

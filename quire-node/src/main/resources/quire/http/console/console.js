@@ -6,6 +6,7 @@ import { showTraffic } from './traffic.js';
 
 const REFRESH_MILLIS = 1000;
 const TENANTS_SHOWN = 10;
+const EVENTS_SHOWN = 200;
 
 function showHealth(health, problems) {
   Object.assign(byId('health'), { textContent: health, className: health.toLowerCase() });
@@ -13,13 +14,17 @@ function showHealth(health, problems) {
   document.title = `Quire: ${health.toLowerCase()}`;
 }
 
-/** Every node notes the whole cluster's changes, so the one that has run longest knows the most. */
+/** Every node notes the whole cluster's changes, so the one that has run longest knows the most. Each adds its own. */
 function showEvents(reports) {
   const eldest = reports.reduce((a, b) => a.uptimeMillis > b.uptimeMillis ? a : b);
-  const rows = eldest.engine.events.toReversed().map(event => [
-    new Date(Date.now() - event.agoMillis).toLocaleTimeString('en-GB'),
-    event.text.replace('This node', `Node ${eldest.id}`),
-  ]);
+  const rows = reports
+    .flatMap(report => report.engine.events
+      .filter(event => event.own || report === eldest)
+      .map(event => ({ ...event, text: event.text.replace('This node', `Node ${report.id}`) })))
+    .toReversed()
+    .sort((a, b) => a.agoMillis - b.agoMillis)
+    .slice(0, EVENTS_SHOWN)
+    .map(event => [new Date(Date.now() - event.agoMillis).toLocaleTimeString('en-GB'), event.text]);
   byId('events').replaceChildren(rows.length ? table([], rows) : faint('None yet'));
 }
 

@@ -6,12 +6,13 @@ const SAMPLES_KEPT = 300;
 const samples = [];
 let previous = new Map();
 
-/** In milliseconds. Bucket i counts what took from 2^(i-1) up to 2^i microseconds. */
-function percentile(buckets, fraction) {
+/** In milliseconds. Bucket i counts what took up to boundsMicros[i], and the last has no bound. */
+function percentile(buckets, boundsMicros, fraction) {
   let rank = fraction * buckets.reduce((sum, inBucket) => sum + inBucket, 0);
   for (const [i, inBucket] of buckets.entries()) {
     if (inBucket > 0 && rank <= inBucket) {
-      return 2 ** (i - 1) * (1 + rank / inBucket) / 1000;
+      const from = boundsMicros[i - 1] ?? 0;
+      return (from + ((boundsMicros[i] ?? from) - from) * rank / inBucket) / 1000;
     }
     rank -= inBucket;
   }
@@ -29,10 +30,12 @@ function measure(reports) {
       const seconds = (report.uptimeMillis - before.uptimeMillis) / 1000;
       sample.messages += Math.max(0, now.messages - then.messages) / seconds;
       sample.bytes += Math.max(0, now.bytes - then.bytes) / seconds;
-      now.ackLatency.forEach((total, i) => buckets[i] = (buckets[i] ?? 0) + Math.max(0, total - then.ackLatency[i]));
+      now.ackLatency.counts.forEach((total, i) =>
+        buckets[i] = (buckets[i] ?? 0) + Math.max(0, total - then.ackLatency.counts[i]));
     }
   }
-  return { ...sample, p50: percentile(buckets, 0.5), p99: percentile(buckets, 0.99) };
+  const { boundsMicros } = reports[0].engine.counters.ackLatency;
+  return { ...sample, p50: percentile(buckets, boundsMicros, 0.5), p99: percentile(buckets, boundsMicros, 0.99) };
 }
 
 export function showTraffic(reports) {

@@ -1,0 +1,93 @@
+package quire.broker;
+
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import quire.model.Histogram;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Topology;
+
+/**
+ * Times each failover to this node, from the lost leader's last sign of life until the journal is served again. That
+ * takes in detection and any election among the controllers. A handover isn't a failover, since its leader lives.
+ *
+ * <p>Idle nodes say nothing to each other, so on a quiet cluster a leader that hangs is timed from too early.
+ */
+final class FailoverTimer {
+    /** No failure takes longer to notice, so a longer silence was idleness, and says nothing of when the leader failed. */
+    private static final long LONGEST_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** A connection closes some time after its process dies, so a recent message is the better evidence. */
+    private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private record Loss(int node, long lastSignNanos) {}
+
+    private record Takeovers(int journals, long longestNanos) {
+        Takeovers plus(Takeovers other) {
+            return new Takeovers(journals + other.journals, Math.max(longestNanos, other.longestNanos));
+        }
+    }
+
+    private final int self;
+    private final Histogram.Recorder durations = new Histogram.Recorder();
+    private final Object2LongOpenHashMap<Member> lastSignNanos = new Object2LongOpenHashMap<>();
+    private final Map<Integer, Loss> lossByJournal = new HashMap<>();
+    private final Map<Integer, Takeovers> untoldByLostNode = new TreeMap<>();
+
+    FailoverTimer(int self) {
+        this.self = self;
+    }
+
+    void heard(Member peer, long nowNanos) {
+        lastSignNanos.put(peer, nowNanos);
+    }
+
+    void onBroken(Member peer, long nowNanos) {
+        if (!wasHeardWithin(RECENT_NANOS, peer, nowNanos)) {
+            heard(peer, nowNanos);
+        }
+    }
+
+    void onMetadata(Topology before, Topology after, long nowNanos) {
+        for (JournalRow was : before.journals()) {
+            JournalRow row = after.journal(was.id());
+            Member leader = was.memberOn(was.leader());
+            if (row.hasLeader() && row.leader() != self) {
+                lossByJournal.remove(row.id());
+            } else if (leader != null
+                    && !after.isRunning(leader)
+                    && wasHeardWithin(LONGEST_SILENCE_NANOS, leader, nowNanos)) {
+                lossByJournal.putIfAbsent(row.id(), new Loss(leader.node(), lastSignNanos.getLong(leader)));
+            }
+        }
+        lastSignNanos.keySet().removeIf(peer -> !after.isRunning(peer));
+    }
+
+    private boolean wasHeardWithin(long nanos, Member peer, long nowNanos) {
+        return lastSignNanos.containsKey(peer) && nowNanos - lastSignNanos.getLong(peer) <= nanos;
+    }
+
+    void onServing(int journal, long nowNanos) {
+        if (lossByJournal.remove(journal) instanceof Loss loss) {
+            long nanos = nowNanos - loss.lastSignNanos();
+            durations.record(nanos);
+            untoldByLostNode.merge(loss.node(), new Takeovers(1, nanos), Takeovers::plus);
+        }
+    }
+
+    /** One line for each node whose journals have been taken over since the last call. */
+    void tell(Consumer<String> operator) {
+        untoldByLostNode.forEach((node, taken) ->
+                operator.accept("This node serves %d of node %d's journals, %d ms after it last heard from that node"
+                        .formatted(taken.journals(), node, TimeUnit.NANOSECONDS.toMillis(taken.longestNanos()))));
+        untoldByLostNode.clear();
+    }
+
+    Histogram durations() {
+        return durations.snapshot();
+    }
+}
