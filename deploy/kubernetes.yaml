@@ -1,4 +1,4 @@
-# Five nodes, all of them controllers. Raise `replicas` to add brokers; run `quire decommission` before lowering it.
+# Five nodes, all of them controllers. Raise `replicas` to add brokers; run `quire node decommission` before lowering it.
 # As it stands nothing authenticates clients or nodes, so keep these ports inside a trusted network, or see docs/security.md.
 apiVersion: v1
 kind: Service

@@ -16,8 +16,14 @@ import quire.node.Settings;
 
 @Command(
         name = "cluster",
-        description = "Run a cluster on this machine, one process to a node.",
-        subcommands = {ClusterCommand.Up.class, ClusterCommand.Down.class, ClusterCommand.Restart.class})
+        description = "See how any cluster stands, or run one on this machine.",
+        subcommands = {
+            StatusCommand.class,
+            HealthCommand.class,
+            ClusterCommand.Up.class,
+            ClusterCommand.Down.class,
+            ClusterCommand.Restart.class
+        })
 final class ClusterCommand {
     static final class Folder {
         @Option(names = "--dir", paramLabel = "DIR", description = "The cluster's data and logs. Default: .quire.")
@@ -26,7 +32,8 @@ final class ClusterCommand {
 
     @Command(
             name = "up",
-            description = "Start a cluster, or the stopped nodes of the one in DIR, and wait until all are ready.",
+            description =
+                    "Start a cluster on this machine, or the stopped nodes of the one in DIR, and wait until all are ready.",
             footer = """
 
                     Examples:

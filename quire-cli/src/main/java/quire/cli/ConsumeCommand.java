@@ -25,9 +25,9 @@ import picocli.CommandLine.Parameters;
 @Command(name = "consume", description = "Print a topic's messages, one to a line.", footer = """
 
         Examples:
-          quire consume acme.orders --until-end
-          quire consume acme.orders --partition 2 --from 1000 --count 5 --json
-          quire consume acme.orders --group acme.billing""")
+          quire topic consume acme.orders --until-end
+          quire topic consume acme.orders --partition 2 --from 1000 --count 5 --json
+          quire topic consume acme.orders --group acme.billing""")
 final class ConsumeCommand implements Runnable {
     private static final Duration POLL = Duration.ofMillis(200);
 

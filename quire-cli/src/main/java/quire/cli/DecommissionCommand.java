@@ -15,7 +15,7 @@ import quire.model.NodeInfo.Duty;
             "Move all of a node's replicas to other nodes, showing progress. The node may be running or lost.",
             "The moves go on if this command is interrupted; `quire maintenance disable` calls them off."
         },
-        footer = "%nExample:%n  quire decommission 7 && ssh node7 systemctl disable --now quire")
+        footer = "%nExample:%n  quire node decommission 7 && ssh node7 systemctl disable --now quire")
 final class DecommissionCommand implements Runnable {
     @Parameters(paramLabel = "NODE")
     int id;

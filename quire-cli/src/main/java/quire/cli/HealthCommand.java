@@ -11,7 +11,7 @@ import quire.http.ClusterReport;
         name = "health",
         description =
                 "Succeed if there is a controller, all nodes are ready and all journals have three copies in sync.",
-        footer = "%nExample:%n  quire health --wait --timeout 60")
+        footer = "%nExample:%n  quire cluster health --wait --timeout 60")
 final class HealthCommand implements Callable<Integer> {
     @Option(names = "--wait", description = "Wait until that is so.")
     boolean waitForIt;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quire.model.Address;
@@ -18,9 +19,17 @@ import sun.misc.Signal;
 
 @Command(
         name = "node",
-        description = "Run one node in the foreground. SIGTERM has it hand over its journals and exit.",
+        description = {
+            "Run a node in the foreground, or take one out of a cluster.",
+            "SIGTERM has a running node hand over its journals and exit."
+        },
+        subcommands = {SafeToStopCommand.class, DecommissionCommand.class},
+        customSynopsis = {
+            "quire node --id=N --data=DIR --host=HOST --port=P --controllers=ID@HOST:PORT,...",
+            "                  [--config=FILE] [--set=KEY=VALUE]...",
+            "       quire node COMMAND"
+        },
         sortOptions = false,
-        sortSynopsis = false,
         footer = """
 
                 Example, on the first of three machines:
@@ -30,28 +39,40 @@ final class NodeCommand implements Callable<Integer> {
     /** We promise to be gone in 10 s. Leaving in the middle of a handover is as safe as a crash. */
     private static final Duration STOP_LIMIT = Duration.ofSeconds(9);
 
-    @Option(names = "--id", required = true, paramLabel = "N", description = "Unique in the cluster.")
-    int id;
+    /** All or none, since the verbs take none of them. */
+    static final class Identity {
+        @Option(names = "--id", required = true, paramLabel = "N", description = "Unique in the cluster.")
+        int id;
 
-    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all the node's state.")
-    Path data;
+        @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all the node's state.")
+        Path data;
 
-    @Option(names = "--host", required = true, paramLabel = "HOST", description = "How clients and nodes reach it.")
-    String host;
+        @Option(names = "--host", required = true, paramLabel = "HOST", description = "How clients and nodes reach it.")
+        String host;
 
-    @Option(
-            names = "--port",
-            required = true,
-            paramLabel = "P",
-            description = "P is for Kafka clients, P+1 for nodes, P+2 for controllers and P+3 for HTTP.")
-    int port;
+        @Option(
+                names = "--port",
+                required = true,
+                paramLabel = "P",
+                description = "P is for Kafka clients, P+1 for nodes, P+2 for controllers and P+3 for HTTP.")
+        int port;
 
-    @Option(
-            names = "--controllers",
-            required = true,
-            paramLabel = "ID@HOST:PORT,...",
-            description = "The 3 or 5 founding controllers. The same on every node.")
-    String controllers;
+        @Option(
+                names = "--controllers",
+                required = true,
+                paramLabel = "ID@HOST:PORT,...",
+                description = "The 3 or 5 founding controllers. The same on every node.")
+        String controllers;
+
+        NodeConfig with(Settings settings) {
+            return new NodeConfig(
+                    id, data, new Address(host, port), NodeConfig.parseControllers(controllers), settings);
+        }
+    }
+
+    @ArgGroup(exclusive = false)
+    @Nullable
+    Identity identity;
 
     @Option(names = "--config", paramLabel = "FILE", description = "Settings, as KEY=VALUE lines.")
     @Nullable
@@ -65,12 +86,17 @@ final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        if (identity == null) {
+            throw new CommandFailure(
+                    CommandFailure.MISUSED,
+                    "to run a node, give --id, --data, --host, --port and --controllers; see `quire node --help`");
+        }
         // Not a shutdown hook, which can't tell a signal from a library's giving up, and would hide that exit code.
         List.of("TERM", "INT").forEach(name -> Signal.handle(new Signal(name), _ -> stop()));
         Settings settings = (file == null ? Settings.DEFAULTS : Settings.DEFAULTS.withFile(file)).with(overrides);
-        var config =
-                new NodeConfig(id, data, new Address(host, port), NodeConfig.parseControllers(controllers), settings);
-        Ports.requireFree(id, new Address(config.bindHost(), port));
+        NodeConfig config = identity.with(settings);
+        Ports.requireFree(
+                config.id(), new Address(config.bindHost(), config.address().port()));
         Node node = Node.start(config);
         running = node;
         String reason = node.awaitFailure();

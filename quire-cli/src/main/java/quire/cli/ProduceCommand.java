@@ -27,8 +27,8 @@ import picocli.CommandLine.Parameters;
         footer = """
 
                 Examples:
-                  echo hello | quire produce acme.orders
-                  quire produce acme.orders --key-separator : < keyed-lines.txt""")
+                  echo hello | quire topic produce acme.orders
+                  quire topic produce acme.orders --key-separator : < keyed-lines.txt""")
 final class ProduceCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TOPIC")
     String topic;

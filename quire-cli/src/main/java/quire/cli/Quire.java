@@ -36,13 +36,7 @@ import quire.node.SettingsReference;
             GroupCommand.class,
             TenantCommands.class,
             OperatorCommand.class,
-            ProduceCommand.class,
-            ConsumeCommand.class,
-            StatusCommand.class,
-            HealthCommand.class,
-            SafeToStopCommand.class,
             MaintenanceCommand.class,
-            DecommissionCommand.class,
             JournalCommand.class,
             ControllerCommand.class,
             BenchCommand.class,
@@ -57,18 +51,24 @@ import quire.node.SettingsReference;
         },
         footer = """
 
+                These verbs need no noun: status, health, produce, consume, safe-to-stop and decommission.
+
                 Examples:
                   quire cluster up
                   quire topic create acme.orders --partitions 5
-                  echo hello | quire produce acme.orders
-                  quire consume acme.orders --until-end
+                  echo hello | quire topic produce acme.orders
+                  quire topic consume acme.orders --until-end
                   quire cluster down""")
 public final class Quire {
     @Option(names = "--version", versionHelp = true, description = "Show the version.")
     boolean version;
 
     public static void main(String[] args) {
-        System.exit(commandLine().execute(args));
+        System.exit(run(args));
+    }
+
+    static int run(String... args) {
+        return commandLine().execute(Shortcuts.expand(args));
     }
 
     static CommandLine commandLine() {
@@ -124,8 +124,9 @@ public final class Quire {
                 command,
                 new CommandFailure(
                         CommandFailure.MISUSED,
-                        message.replaceFirst("^Unmatched (arguments?) (at|from) index \\d+", "unexpected $1") + "; "
-                                + advice));
+                        message.replaceFirst("^Error: ", "")
+                                        .replaceFirst("^Unmatched (arguments?) (at|from) index \\d+", "unexpected $1")
+                                + "; " + advice));
     }
 
     private static int reportFailure(Exception thrown, CommandLine command, ParseResult parsed) throws Exception {

@@ -74,7 +74,7 @@ final class RehearseCommand implements Callable<Integer> {
 
     private static boolean play(String line) {
         System.setIn(new ByteArrayInputStream("hello\n".getBytes(UTF_8)));
-        return Quire.commandLine().execute(line.split(" ")) == 0;
+        return Quire.run(line.split(" ")) == 0;
     }
 
     /** Twice, so that the second time there are partitions in the checkpoint, and batches and trims to replay. */

@@ -10,7 +10,7 @@ import quire.http.StopCheck;
 @Command(
         name = "safe-to-stop",
         description = "Succeed if all journals and the controllers can do without a node; else say what is in the way.",
-        footer = "%nExample:%n  quire safe-to-stop 7 --wait && ssh node7 systemctl restart quire")
+        footer = "%nExample:%n  quire node safe-to-stop 7 --wait && ssh node7 systemctl restart quire")
 final class SafeToStopCommand implements Callable<Integer> {
     @Parameters(paramLabel = "NODE")
     int node;

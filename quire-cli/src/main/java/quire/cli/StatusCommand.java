@@ -14,8 +14,8 @@ import quire.model.NodeInfo;
         footer = """
 
                 Examples:
-                  quire status
-                  quire status --json | jq '.nodes[] | {id, state}'""")
+                  quire cluster status
+                  quire cluster status --json | jq '.nodes[] | {id, state}'""")
 final class StatusCommand implements Runnable {
     @Mixin
     ClusterApi api;

@@ -23,13 +23,15 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "topic",
-        description = "Create, list, describe, alter and delete topics.",
+        description = "Manage topics, and write and read their messages.",
         subcommands = {
             TopicCommand.Create.class,
             TopicCommand.ListAll.class,
             TopicCommand.Describe.class,
             TopicCommand.Alter.class,
-            TopicCommand.Delete.class
+            TopicCommand.Delete.class,
+            ProduceCommand.class,
+            ConsumeCommand.class
         })
 final class TopicCommand {
     /** A verb that needs an admin client. */

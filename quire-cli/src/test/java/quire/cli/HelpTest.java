@@ -28,6 +28,17 @@ class HelpTest {
         assertThat(verbsUnder(Quire.commandLine())
                         .filter(verb -> verb.getCommandSpec().findOption("--json") == null)
                         .map(CommandLine::getCommandName))
-                .containsExactlyInAnyOrder("demo", "node", "completion");
+                .containsExactlyInAnyOrder("demo", "completion");
+    }
+
+    @Test
+    void aVerbWithoutItsNounIsTheSameCommand() {
+        assertThat(Stream.of("status", "health", "produce a", "consume a", "safe-to-stop 7", "decommission 7"))
+                .allSatisfy(typed -> assertThat(Quire.commandLine()
+                                .parseArgs(Shortcuts.expand(typed.split(" ")))
+                                .asCommandLineList())
+                        .extracting(CommandLine::getCommandName)
+                        .hasSize(3)
+                        .endsWith(typed.split(" ")[0]));
     }
 }
