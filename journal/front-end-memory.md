@@ -28,3 +28,13 @@ parsed and answered on another thread. This was seen in review, not in a run.
 
 Every message was verified and no node ran out of memory. The flood's figure misses the 100 ms that we want, and this run
 can't say how much of that is the front end, the shared disk or the generator.
+
+## What outlived its request
+
+Reading the code turned up two things that were kept after their request's memory had been given back. Neither was seen
+in a run.
+
+- A fetch session allows 400 bytes for each cursor, but a cursor keeps its topic's name, and the protocol lets that be
+  32 KB. A session that names something longer than any topic is now declined, like one that doesn't fit.
+- `RefusedBatches` dropped old refusals only when the same connection wrote again, so a silent client could leave
+  10,000 of them, with such names, until its idle timeout. An alarm now sweeps them, and long names aren't kept.

@@ -182,6 +182,19 @@ class FetchTest {
     }
 
     @Test
+    void aSessionKeepsNoNameThatIsTooLongForATopic() {
+        var request = fetch(topic, 0).setSessionEpoch(0);
+        request.topics().getFirst().setTopic("shop." + "x".repeat(30_000));
+
+        consumer.send(request, 12);
+        var response = reply();
+
+        assertThat(firstError(response)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        assertThat(response.sessionId()).isZero();
+        assertThat(openSession(1)).isNotZero();
+    }
+
+    @Test
     void aParkedFetchLearnsAtOnceOfANewLeader() {
         node.broker.addNode(2, 1234);
         consumer.send(fetch(topic, 0));

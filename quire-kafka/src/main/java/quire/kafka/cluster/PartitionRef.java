@@ -9,12 +9,19 @@ import org.apache.kafka.common.Uuid;
  * @param topicId zero in the others
  */
 public record PartitionRef(String name, Uuid topicId, int index) {
+    private static final int LONGEST_TOPIC_NAME = 249;
+
     public static PartitionRef named(String name, int index) {
         return new PartitionRef(name, Uuid.ZERO_UUID, index);
     }
 
     public boolean isById() {
         return !topicId.equals(Uuid.ZERO_UUID);
+    }
+
+    /** Requests can carry names of 32 KB. No topic has one, and nothing that outlives its request may keep one. */
+    public boolean hasOverlongName() {
+        return name.length() > LONGEST_TOPIC_NAME;
     }
 
     public boolean hasTopicOf(PartitionRef other) {

@@ -41,6 +41,7 @@ final class Session implements Endpoint {
     private int expectedEpoch;
     private int generation;
     private int borrowedCursors;
+    private boolean hasOverlongName;
     private @Nullable Poll poll;
 
     Session(Directory directory, Watches watches, AtomicLong spareCursors) {
@@ -66,7 +67,7 @@ final class Session implements Endpoint {
             update(request);
         }
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
-        boolean affordable = settleBorrowing();
+        boolean affordable = settleBorrowing() && !hasOverlongName;
         if (!affordable && !full) {
             clear();
             exchange.reply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
@@ -121,6 +122,7 @@ final class Session implements Endpoint {
                 if (cursor == null) {
                     cursor = new Cursor(this, partition);
                     cursors.put(partition, cursor);
+                    hasOverlongName |= partition.hasOverlongName();
                 }
                 cursor.offset = wanted.fetchOffset();
                 cursor.maxBytes = Math.max(0, wanted.partitionMaxBytes());
@@ -196,6 +198,7 @@ final class Session implements Endpoint {
         cursors.values().forEach(this::retire);
         cursors = new HashMap<>(2);
         queue = new ArrayDeque<>(2);
+        hasOverlongName = false;
         id = FetchMetadata.INVALID_SESSION_ID;
         settleBorrowing();
     }

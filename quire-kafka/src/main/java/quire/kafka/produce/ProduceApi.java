@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.kafka.cluster.Directory;
+import quire.kafka.net.Alarms;
 import quire.kafka.net.Codec;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
@@ -19,10 +20,12 @@ public final class ProduceApi implements Endpoint {
     private static final int MAX_UNANSWERED = 4096;
 
     private final Directory directory;
-    private final RefusedBatches refused = new RefusedBatches();
+    private final RefusedBatches refused;
 
-    private ProduceApi(Directory directory) {
+    private ProduceApi(Directory directory, Alarms alarms) {
         this.directory = directory;
+        refused = new RefusedBatches(
+                System::nanoTime, task -> alarms.set(new Alarms.Alarm(task), RefusedBatches.MEMORY_MILLIS));
     }
 
     public static Route route(Directory directory) {
@@ -33,7 +36,7 @@ public final class ProduceApi implements Endpoint {
                 key.latestVersion(false),
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
-                (_, caller) -> new ProduceApi(directory.seenBy(caller)));
+                (loop, caller) -> new ProduceApi(directory.seenBy(caller), loop.alarms()));
     }
 
     @Override

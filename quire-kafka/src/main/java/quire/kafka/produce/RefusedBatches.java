@@ -2,7 +2,9 @@ package quire.kafka.produce;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import quire.kafka.cluster.PartitionRef;
 import quire.model.Batches;
 
@@ -15,7 +17,9 @@ import quire.model.Batches;
  * which needn't be the first that was refused here: another leader may have taken that one meanwhile.
  */
 final class RefusedBatches {
-    private static final long MEMORY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    static final long MEMORY_MILLIS = 2000;
+
+    private static final long MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(MEMORY_MILLIS);
     private static final int MAX_REMEMBERED = 10_000;
 
     private record Key(PartitionRef partition, long producerId, short epoch) {
@@ -24,20 +28,35 @@ final class RefusedBatches {
         }
     }
 
-    private Map<Key, Refusal> refusals = Map.of();
-    private long latestNanos;
+    private record Refusal(int sequence, long atNanos) {
+        boolean isRecent(long nowNanos) {
+            return nowNanos - atNanos <= MEMORY_NANOS;
+        }
+    }
 
-    private record Refusal(int sequence, long atNanos) {}
+    private final LongSupplier nanoClock;
+    private final Executor later;
+    private Map<Key, Refusal> refusals = Map.of();
+    private boolean isSweepDue;
+
+    /** @param later runs a task on the connection's loop, after {@link #MEMORY_MILLIS} */
+    RefusedBatches(LongSupplier nanoClock, Executor later) {
+        this.nanoClock = nanoClock;
+        this.later = later;
+    }
 
     void remember(PartitionRef partition, byte[] batch) {
-        if (Batches.producerId(batch) < 0 || wouldOvertake(partition, batch) || refusals.size() >= MAX_REMEMBERED) {
+        if (Batches.producerId(batch) < 0
+                || partition.hasOverlongName()
+                || wouldOvertake(partition, batch)
+                || size() >= MAX_REMEMBERED) {
             return;
         }
         if (refusals.isEmpty()) {
             refusals = new HashMap<>();
         }
-        latestNanos = System.nanoTime();
-        refusals.put(new Key(partition, batch), new Refusal(Batches.baseSequence(batch), latestNanos));
+        refusals.put(new Key(partition, batch), new Refusal(Batches.baseSequence(batch), nanoClock.getAsLong()));
+        sweepLater();
     }
 
     /** If not, the refusal is forgotten. */
@@ -45,21 +64,40 @@ final class RefusedBatches {
         if (refusals.isEmpty()) {
             return false;
         }
-        long now = System.nanoTime();
-        if (now - latestNanos > MEMORY_NANOS) {
-            refusals = Map.of();
-            return false;
-        }
         Key key = new Key(partition, batch);
         Refusal refusal = refusals.get(key);
         if (refusal != null
-                && now - refusal.atNanos() <= MEMORY_NANOS
+                && refusal.isRecent(nanoClock.getAsLong())
                 && follows(Batches.baseSequence(batch), refusal.sequence())) {
             refusals.put(key, new Refusal(Batches.baseSequence(batch), refusal.atNanos()));
             return true;
         }
         refusals.remove(key);
         return false;
+    }
+
+    int size() {
+        return refusals.size();
+    }
+
+    /** Nothing charges a connection for this memory, so it must come back whether or not the client sends more. */
+    private void sweepLater() {
+        if (!isSweepDue) {
+            isSweepDue = true;
+            later.execute(this::sweep);
+        }
+    }
+
+    private void sweep() {
+        long now = nanoClock.getAsLong();
+        isSweepDue = false;
+        refusals.values().removeIf(refusal -> !refusal.isRecent(now));
+        if (refusals.isEmpty()) {
+            refusals = Map.of();
+        } else {
+            refusals = new HashMap<>(refusals); // A table never shrinks by itself.
+            sweepLater();
+        }
     }
 
     /** Sequence numbers have 31 bits and wrap. */
