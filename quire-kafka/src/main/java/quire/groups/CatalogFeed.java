@@ -22,7 +22,7 @@ import org.apache.kafka.image.TopicsImage;
 import org.apache.kafka.metadata.LeaderRecoveryState;
 import org.apache.kafka.metadata.PartitionRegistration;
 import org.jspecify.annotations.Nullable;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Catalog;
 import quire.model.Topic;
 
@@ -92,7 +92,7 @@ final class CatalogFeed implements AutoCloseable {
     private TopicsImage update(
             TopicsImage topics, @Nullable TopicImage known, @Nullable Topic now, MetadataDelta delta) {
         TopicsImage updated = topics;
-        if (known != null && (now == null || !known.id().equals(Directory.idOf(now)))) {
+        if (known != null && (now == null || !known.id().equals(TopicIds.of(now)))) {
             delta.getOrCreateTopicsDelta().replay(new RemoveTopicRecord().setTopicId(known.id()));
             updated = new TopicsImage(
                     topics.topicsById().removed(known.id()),
@@ -100,7 +100,7 @@ final class CatalogFeed implements AutoCloseable {
         }
         if (now != null) {
             delta.getOrCreateTopicsDelta()
-                    .replay(new TopicRecord().setTopicId(Directory.idOf(now)).setName(now.name()));
+                    .replay(new TopicRecord().setTopicId(TopicIds.of(now)).setName(now.name()));
             updated = updated.including(imageOf(now));
             newestTopicNumber = Math.max(newestTopicNumber, now.number());
         }
@@ -123,7 +123,7 @@ final class CatalogFeed implements AutoCloseable {
     }
 
     private static TopicImage imageOf(Topic topic) {
-        return new TopicImage(topic.name(), Directory.idOf(topic), new Partitions(topic.partitionCount()));
+        return new TopicImage(topic.name(), TopicIds.of(topic), new Partitions(topic.partitionCount()));
     }
 
     @Override

@@ -3,7 +3,6 @@ package quire.groups;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -14,6 +13,7 @@ import quire.broker.Broker;
 import quire.kafka.ApiHandler;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.TopicIds;
 import quire.model.AdminCommand;
 import quire.model.NodeInfo;
 import quire.model.Topic;
@@ -57,7 +57,7 @@ final class FindCoordinatorApi {
                     InternalTopics.GROUPS,
                     SHARDS,
                     Map.of(Topic.RETENTION_MS, Long.toString(Topic.UNLIMITED)),
-                    ThreadLocalRandom.current().nextLong());
+                    TopicIds.newSalt());
             creation = broker.administer(List.of(command), CREATION_TIMEOUT_MILLIS);
         }
         return creation;

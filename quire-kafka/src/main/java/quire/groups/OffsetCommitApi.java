@@ -20,7 +20,7 @@ import quire.broker.Broker;
 import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
@@ -64,7 +64,7 @@ final class OffsetCommitApi {
                     .removeIf(partition -> ref.check(partition.partitionIndex(), topic) != Errors.NONE
                             && unknown.add(new Unknown(ref, partition.partitionIndex())));
             if (topic != null) {
-                asked.setName(topic.name()).setTopicId(Directory.idOf(topic));
+                asked.setName(topic.name()).setTopicId(TopicIds.of(topic));
             }
         }
         request.topics().removeIf(asked -> asked.partitions().isEmpty());

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
@@ -109,7 +109,7 @@ final class OffsetFetchApi {
             if (topic == null) {
                 unknown.add(absent(asked));
             } else {
-                known.add(asking(topic.name(), asked.partitionIndexes()).setTopicId(Directory.idOf(topic)));
+                known.add(asking(topic.name(), asked.partitionIndexes()).setTopicId(TopicIds.of(topic)));
             }
         }
         OffsetFetchRequestGroup resolved = new OffsetFetchRequestGroup()

@@ -1,10 +1,10 @@
 package quire.groups;
 
-import java.util.UUID;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Catalog;
 import quire.model.Topic;
 
@@ -20,10 +20,7 @@ record TopicRef(String name, Uuid id) {
 
     @Nullable
     Topic in(Catalog catalog, Caller caller) {
-        return caller.see(
-                isById()
-                        ? catalog.topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()))
-                        : catalog.topic(name));
+        return caller.see(TopicIds.find(catalog, name, id));
     }
 
     /** Why a partition of this topic is not in the catalog, or NONE if it is. */
@@ -35,6 +32,6 @@ record TopicRef(String name, Uuid id) {
     }
 
     boolean isById() {
-        return !id.equals(Uuid.ZERO_UUID);
+        return TopicIds.isGiven(id);
     }
 }

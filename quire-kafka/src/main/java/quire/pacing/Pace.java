@@ -21,6 +21,7 @@ public final class Pace implements LongSupplier {
     /** Loops race on it, which only ever loses counts. */
     private int turns;
 
+    /** How long to rest. Each loop asks once a turn, which is how turns are counted. */
     @Override
     public long getAsLong() {
         turns++;

@@ -8,7 +8,7 @@ public final class Audit {
     private static final Logger LOG = LoggerFactory.getLogger("quire.audit");
     private static final int MAX_FIELD_CHARS = 8192;
     private static final int REFUSALS_PER_SECOND = 5;
-    private static final Bucket REFUSALS = new Bucket(System.nanoTime());
+    private static final TokenBucket REFUSALS = new TokenBucket(System.nanoTime());
     private static long unrecorded;
 
     private Audit() {}

@@ -20,7 +20,7 @@ final class FailedLogins {
 
     private record Key(String origin, @Nullable String login) {}
 
-    private final LinkedHashMap<Key, Bucket> failures = new LinkedHashMap<>();
+    private final LinkedHashMap<Key, TokenBucket> failures = new LinkedHashMap<>();
 
     synchronized boolean allows(InetAddress address, String login, long nowNanos) {
         String origin = Logins.originOf(address);
@@ -36,7 +36,7 @@ final class FailedLogins {
     }
 
     private void charge(Key key, int cost, long nowNanos) {
-        Bucket bucket = Objects.requireNonNullElseGet(failures.get(key), () -> new Bucket(nowNanos));
+        TokenBucket bucket = Objects.requireNonNullElseGet(failures.get(key), () -> new TokenBucket(nowNanos));
         bucket.spend(cost, ALLOWANCE, nowNanos);
         failures.putLast(key, bucket);
         if (failures.size() > MAX_REMEMBERED) {

@@ -86,23 +86,31 @@ public final class Verifier {
     public boolean acceptsPassword(String password) {
         Scram scram = Scram.SHA_256;
         return MessageDigest.isEqual(
-                key(scram, 0), scram.storedKey(scram.saltedPassword(password, salt(), iterations())));
+                storedKey(scram), scram.storedKey(scram.saltedPassword(password, salt(), iterations())));
     }
 
     public boolean acceptsProof(Scram scram, String transcript, byte[] proof) {
         if (proof.length != scram.keyBytes()) {
             return false;
         }
-        byte[] clientKey = scram.hmac(key(scram, 0), transcript);
+        byte[] clientKey = scram.hmac(storedKey(scram), transcript);
         for (int i = 0; i < clientKey.length; i++) {
             clientKey[i] ^= proof[i];
         }
-        return MessageDigest.isEqual(key(scram, 0), scram.hash(clientKey));
+        return MessageDigest.isEqual(storedKey(scram), scram.hash(clientKey));
     }
 
     /** Shows the client that we hold its verifier. */
     public byte[] sign(Scram scram, String transcript) {
-        return scram.hmac(key(scram, 1), transcript);
+        return scram.hmac(serverKey(scram), transcript);
+    }
+
+    private byte[] storedKey(Scram scram) {
+        return key(scram, 0);
+    }
+
+    private byte[] serverKey(Scram scram) {
+        return key(scram, 1);
     }
 
     private byte[] key(Scram scram, int index) {

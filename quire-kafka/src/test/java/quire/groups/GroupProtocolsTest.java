@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quire.kafka.InternalTopics;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.AdminCommand;
 import quire.model.JournalRow;
 import quire.model.Topic;
@@ -102,7 +102,7 @@ class GroupProtocolsTest {
     @ParameterizedTest
     @MethodSource("versions")
     void anOffsetIsReadBackInEveryVersion(int version) {
-        Uuid topicId = Directory.idOf(groups.topic(TOPIC));
+        Uuid topicId = TopicIds.of(groups.topic(TOPIC));
         var commit = GroupsFixture.commitRequest(TOPIC, 1, 42);
         commit.topics().getFirst().setTopicId(topicId);
         OffsetCommitResponseData committed = groups.ask(commit, nearest(version, ApiKeys.OFFSET_COMMIT));
@@ -151,7 +151,7 @@ class GroupProtocolsTest {
 
         assertThat(nextAssignment(joined).topicPartitions())
                 .extracting(ConsumerGroupHeartbeatResponseData.TopicPartitions::topicId)
-                .containsExactly(Directory.idOf(groups.topic(TOPIC)));
+                .containsExactly(TopicIds.of(groups.topic(TOPIC)));
     }
 
     @Test

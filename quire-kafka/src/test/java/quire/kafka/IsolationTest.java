@@ -32,7 +32,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.kafka.Trespasses.Target;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Change;
 import quire.model.Topic;
 
@@ -166,7 +166,7 @@ class IsolationTest {
             }
             return !assigned.isEmpty();
         });
-        assertThat(assigned).containsExactly(Directory.idOf(loot));
+        assertThat(assigned).containsExactly(TopicIds.of(loot));
     }
 
     @Test

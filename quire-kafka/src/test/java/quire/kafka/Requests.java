@@ -20,7 +20,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** Requests for tests to send, and the parts of replies that they look at. */
@@ -74,7 +74,7 @@ final class Requests {
 
     /** A fetch that would wait far longer than any test, from the first partitions of a topic at these offsets. */
     static FetchRequestData fetch(Topic topic, long... offsets) {
-        var wanted = new FetchTopic().setTopic(topic.name()).setTopicId(Directory.idOf(topic));
+        var wanted = new FetchTopic().setTopic(topic.name()).setTopicId(TopicIds.of(topic));
         for (int i = 0; i < offsets.length; i++) {
             wanted.partitions()
                     .add(new FetchPartition()

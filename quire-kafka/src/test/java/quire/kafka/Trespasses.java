@@ -41,7 +41,7 @@ import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** For every API, a request that reaches for a given topic or group. */
@@ -50,7 +50,7 @@ final class Trespasses {
 
     record Target(String topic, Uuid id, String group) {
         static Target of(Topic topic, String group) {
-            return new Target(topic.name(), Directory.idOf(topic), group);
+            return new Target(topic.name(), TopicIds.of(topic), group);
         }
     }
 

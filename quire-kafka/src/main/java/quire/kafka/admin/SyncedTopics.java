@@ -4,6 +4,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** The catalog just after an attempt to sync it. Its look-ups throw the error that the client should get. */
@@ -17,7 +18,7 @@ record SyncedTopics(Directory directory, boolean synced) {
         if (!synced) {
             throw Errors.REQUEST_TIMED_OUT.exception("No controller could say whether the topic exists.");
         }
-        throw (id.equals(Uuid.ZERO_UUID) ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.UNKNOWN_TOPIC_ID).exception();
+        throw (TopicIds.isGiven(id) ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION).exception();
     }
 
     Topic changeable(@Nullable String name, Uuid id) {

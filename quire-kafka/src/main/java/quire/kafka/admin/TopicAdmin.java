@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -31,6 +30,7 @@ import quire.kafka.InternalTopics;
 import quire.kafka.KafkaConfig;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.AdminCommand;
 import quire.model.JournalRow;
 import quire.model.Topic;
@@ -128,14 +128,13 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     }
 
     private static AdminCommand creation(String name, int partitions, Map<String, String> settings) {
-        // A positive salt keeps the id's text from starting with a dash, which tools would take for an option.
-        long salt = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-        return new AdminCommand.CreateTopic(name, partitions, settings, salt);
+
+        return new AdminCommand.CreateTopic(name, partitions, settings, TopicIds.newSalt());
     }
 
     private void describeCreated(CreatableTopic wanted, CreatableTopicResult result) {
         Topic topic = directory.catalog().topic(wanted.name());
-        result.setTopicId(topic == null ? Uuid.ZERO_UUID : Directory.idOf(topic))
+        result.setTopicId(topic == null ? Uuid.ZERO_UUID : TopicIds.of(topic))
                 .setNumPartitions(partitionsOf(wanted))
                 .setReplicationFactor((short) JournalRow.COPIES);
         Map<String, String> settings = settingsOf(wanted);

@@ -43,6 +43,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.Codec;
 
 /**
@@ -118,7 +119,7 @@ final class Rules {
     }
 
     private static @Nullable String unlessById(@Nullable String name, Uuid id) {
-        return id.equals(Uuid.ZERO_UUID) ? name : null;
+        return TopicIds.isGiven(id) ? null : name;
     }
 
     private static <T> Needs settings(

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -85,15 +84,7 @@ public final class Directory {
     }
 
     public @Nullable Topic topic(@Nullable String name, Uuid id) {
-        if (id.equals(Uuid.ZERO_UUID)) {
-            return name == null ? null : caller.see(catalog().topic(name));
-        }
-        return caller.see(catalog().topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits())));
-    }
-
-    public static Uuid idOf(Topic topic) {
-        UUID id = topic.id();
-        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+        return caller.see(TopicIds.find(catalog(), name, id));
     }
 
     public static @Nullable String rackOf(NodeInfo node) {
@@ -120,8 +111,8 @@ public final class Directory {
 
     /** The partition's topic, if this node has been elected to lead it, though it may not be serving it yet. */
     public @Nullable Topic topicIfElectedHere(PartitionRef partition) {
-        Topic topic = topic(partition.name(), partition.topicId());
-        if (topic == null || !has(topic, partition.index())) {
+        Topic topic = topicWith(partition);
+        if (topic == null) {
             return null;
         }
         return topology().journal(topic.journalOf(partition.index())).leader() == broker.nodeId() ? topic : null;
@@ -132,8 +123,8 @@ public final class Directory {
         if (error != Errors.NOT_LEADER_OR_FOLLOWER && error != Errors.FENCED_LEADER_EPOCH) {
             return null;
         }
-        Topic topic = topic(partition.name(), partition.topicId());
-        if (topic == null || !has(topic, partition.index())) {
+        Topic topic = topicWith(partition);
+        if (topic == null) {
             return null;
         }
         Topology topology = topology();
@@ -164,10 +155,8 @@ public final class Directory {
 
     /** Empty if there is no such partition. */
     public IntStream journalOf(PartitionRef partition) {
-        Topic topic = topic(partition.name(), partition.topicId());
-        return topic != null && has(topic, partition.index())
-                ? IntStream.of(topic.journalOf(partition.index()))
-                : IntStream.empty();
+        Topic topic = topicWith(partition);
+        return topic == null ? IntStream.empty() : IntStream.of(topic.journalOf(partition.index()));
     }
 
     /** True once a topic that is missing from the catalog may be called unknown. Soon false if that can't be shown. */
@@ -219,6 +208,11 @@ public final class Directory {
     private boolean isStillHere(Location.Here here, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
         return Objects.requireNonNull(confirmations.get(here.journal())).join()
                 && !catalog().isDeleted(here.topic().number());
+    }
+
+    private @Nullable Topic topicWith(PartitionRef partition) {
+        Topic topic = topic(partition.name(), partition.topicId());
+        return topic != null && has(topic, partition.index()) ? topic : null;
     }
 
     private static boolean has(Topic topic, int index) {

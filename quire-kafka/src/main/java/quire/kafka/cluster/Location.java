@@ -27,7 +27,10 @@ public sealed interface Location {
         }
     }
 
-    /** It exists or may exist, but this client can't be served here and now. The error is retriable, unless it is that the name is another tenant's. */
+    /**
+     * It exists or may exist, but this client can't be served here and now. The error is retriable, except the one for
+     * another tenant's name.
+     */
     record Elsewhere(Errors error) implements Location {}
 
     /** It isn't in this node's catalog, which proves nothing until the catalog has been synced. */

@@ -16,7 +16,7 @@ public record PartitionRef(String name, Uuid topicId, int index) {
     }
 
     public boolean isById() {
-        return !topicId.equals(Uuid.ZERO_UUID);
+        return TopicIds.isGiven(topicId);
     }
 
     /** Requests can carry names of 32 KB. No topic has one, and nothing that outlives its request may keep one. */

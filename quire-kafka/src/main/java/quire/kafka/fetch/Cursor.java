@@ -23,6 +23,7 @@ final class Cursor {
     int generation;
 
     boolean queued;
+    /** No longer in its session, though it may still be in the queue. */
     boolean forgotten;
     /** Set by a {@link LeadershipAudit}, until the client has been told. */
     boolean leaderInDoubt;

@@ -30,11 +30,8 @@ public final class FetchApi implements Broker.Listener {
 
     /** A connection's fetches share a session, so they take turns. */
     public Route route() {
-        ApiKeys key = ApiKeys.FETCH;
-        return new Route(
-                key,
-                key.oldestVersion(),
-                key.latestVersion(false),
+        return Route.of(
+                ApiKeys.FETCH,
                 MAX_FRAME_BYTES,
                 1,
                 (loop, caller) ->

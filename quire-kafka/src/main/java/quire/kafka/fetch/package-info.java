@@ -5,5 +5,8 @@
  * request. A cursor that has caught up is looked at again only when the engine reports news of its partition, so the
  * cost of a fetch follows the partitions that changed, not those that it covers. All of it belongs to the connection's
  * loop, except the entry points marked for the engine's thread.
+ *
+ * <p>Each request is a {@code Poll}, which decides when to answer. Its {@code Draft} decides what to say of each
+ * partition, and its {@code Harvest} gathers the records.
  */
 package quire.kafka.fetch;

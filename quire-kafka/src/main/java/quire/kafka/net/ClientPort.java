@@ -128,6 +128,6 @@ public final class ClientPort {
                 .completeOnTimeout(null, Connection.FAREWELL_MILLIS + 100, TimeUnit.MILLISECONDS)
                 .join();
         group.shutdownGracefully(0, 200, TimeUnit.MILLISECONDS).awaitUninterruptibly(300);
-        loops.values().forEach(Loop::stopHelpers);
+        loops.values().forEach(Loop::stopSideThreads);
     }
 }

@@ -29,7 +29,7 @@ public final class Loop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
     private static final int MAIL_PER_TURN = 4096;
     private static final long BULK_NANOS_PER_TURN = 1_000_000;
-    /** A question lives on the heap as objects, and so does its answer. */
+    /** A question, which is any request but Produce and Fetch, lives on the heap as objects, and so does its answer. */
     private static final int QUESTION_EXPANSION = 16;
 
     static final class Counters {
@@ -54,8 +54,8 @@ public final class Loop implements Executor {
     private final ByteBufAllocator allocator;
     private final ReplyMemory replies;
     private final Alarms alarms;
-    private final Helper background;
-    private final Helper inspector;
+    private final SideThread background;
+    private final SideThread inspector;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> bulkMail = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
@@ -74,8 +74,8 @@ public final class Loop implements Executor {
         questions = new RequestMemory(share / 2, QUESTION_EXPANSION);
         replies = new ReplyMemory(share, this);
         alarms = new Alarms(eventLoop, this::executeBulk);
-        background = new Helper("kafka-background", replies::isExhausted);
-        inspector = new Helper("kafka-inspector", () -> false);
+        background = new SideThread("kafka-background", replies::isExhausted);
+        inspector = new SideThread("kafka-inspector", () -> false);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
     }
 
@@ -105,7 +105,7 @@ public final class Loop implements Executor {
     }
 
     /** Builds large replies, one at a time, and only while there is memory for them. */
-    public Helper background() {
+    public SideThread background() {
         return background;
     }
 
@@ -148,7 +148,7 @@ public final class Loop implements Executor {
                         this);
     }
 
-    void stopHelpers() {
+    void stopSideThreads() {
         background.stop();
         inspector.stop();
     }

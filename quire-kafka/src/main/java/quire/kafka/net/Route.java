@@ -18,6 +18,14 @@ public record Route(
         int maxUnanswered,
         BiFunction<Loop, Caller, Endpoint> endpoints) {
 
+    private static final int MAX_UNANSWERED_BY_HANDLER = 256;
+
+    /** Serves every stable version that the codec knows. */
+    public static Route of(
+            ApiKeys key, int maxFrameBytes, int maxUnanswered, BiFunction<Loop, Caller, Endpoint> endpoints) {
+        return new Route(key, key.oldestVersion(), key.latestVersion(false), maxFrameBytes, maxUnanswered, endpoints);
+    }
+
     public static Route to(ApiHandler handler) {
         Endpoint endpoint = new HandlerEndpoint(handler);
         return new Route(
@@ -25,7 +33,7 @@ public record Route(
                 handler.minVersion(),
                 handler.maxVersion(),
                 handler.maxFrameBytes(),
-                256,
+                MAX_UNANSWERED_BY_HANDLER,
                 (_, _) -> endpoint);
     }
 

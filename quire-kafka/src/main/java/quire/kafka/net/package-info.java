@@ -1,7 +1,12 @@
 /**
  * Sockets: cuts bytes into requests, starts each as soon as memory allows, and sends the replies in order.
  *
- * <p>Knows nothing of topics or the engine. A connection and all that hangs from it belong to one {@link
- * quire.kafka.net.Loop}, and other threads reach them only through its mailbox.
+ * <p>Knows nothing of topics, and asks the engine only whether it admits clients and which nodes share its machine. A
+ * connection and all that hangs from it belong to one {@link quire.kafka.net.Loop}, and other threads reach them only
+ * through its mailbox.
+ *
+ * <p>A request's way: {@code Connection} reads it into the {@code Inbox}; {@code Intake} finds its {@code Route} and
+ * reserves memory for it; the route's {@code Endpoint} serves it and finishes its {@code Exchange}; the {@code Outbox}
+ * sends the {@code Reply} once all earlier ones have gone.
  */
 package quire.kafka.net;

@@ -29,11 +29,8 @@ public final class ProduceApi implements Endpoint {
     }
 
     public static Route route(Directory directory) {
-        ApiKeys key = ApiKeys.PRODUCE;
-        return new Route(
-                key,
-                key.oldestVersion(),
-                key.latestVersion(false),
+        return Route.of(
+                ApiKeys.PRODUCE,
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
                 (loop, caller) -> new ProduceApi(directory.seenBy(caller), loop.alarms()));

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Standing;
 import quire.kafka.admin.TopicAdmin;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.Codec;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
@@ -42,11 +42,8 @@ public final class MetadataApi implements Endpoint {
     }
 
     public static Route route(Directory directory, TopicAdmin admin) {
-        ApiKeys key = ApiKeys.METADATA;
-        return new Route(
-                key,
-                key.oldestVersion(),
-                key.latestVersion(false),
+        return Route.of(
+                ApiKeys.METADATA,
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
                 (_, caller) -> new MetadataApi(directory.seenBy(caller), admin));
@@ -143,7 +140,7 @@ public final class MetadataApi implements Endpoint {
     }
 
     private Errors errorFor(MetadataRequestTopic missing, boolean certain) {
-        boolean byId = !missing.topicId().equals(Uuid.ZERO_UUID);
+        boolean byId = TopicIds.isGiven(missing.topicId());
         if (!byId && !TopicAdmin.isLegalName(missing.name())) {
             return Errors.INVALID_TOPIC_EXCEPTION;
         }
@@ -158,7 +155,7 @@ public final class MetadataApi implements Endpoint {
 
     private List<String> missingNames(List<MetadataRequestTopic> wanted) {
         return wanted.stream()
-                .filter(topic -> topic.topicId().equals(Uuid.ZERO_UUID) && topic.name() != null && find(topic) == null)
+                .filter(topic -> !TopicIds.isGiven(topic.topicId()) && topic.name() != null && find(topic) == null)
                 .map(MetadataRequestTopic::name)
                 .filter(directory.caller()::mayName)
                 .toList();

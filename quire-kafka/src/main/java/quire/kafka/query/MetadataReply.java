@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.protocol.Errors;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.TopicIds;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;
@@ -52,7 +53,7 @@ final class MetadataReply {
         response.topics()
                 .add(new MetadataResponseTopic()
                         .setName(topic.name())
-                        .setTopicId(Directory.idOf(topic))
+                        .setTopicId(TopicIds.of(topic))
                         .setIsInternal(InternalTopics.contains(topic.name()))
                         .setPartitions(new Partitions(topic)));
     }

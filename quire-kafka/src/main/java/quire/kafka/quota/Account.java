@@ -3,7 +3,7 @@ package quire.kafka.quota;
 import java.util.Arrays;
 import quire.model.Quota;
 import quire.model.Tenants;
-import quire.security.Bucket;
+import quire.security.TokenBucket;
 
 /** What one tenant has used on this node. All its connections share it. */
 final class Account {
@@ -17,7 +17,7 @@ final class Account {
     private final StoredBytes storedBytes;
     private final long[] limits = new long[QUOTAS.length];
     private final long[] totals = new long[RATES];
-    private final Bucket[] buckets = new Bucket[RATES];
+    private final TokenBucket[] buckets = new TokenBucket[RATES];
     private long limitsVersion = -1;
     private int connections;
 
@@ -26,7 +26,7 @@ final class Account {
         this.tenants = tenants;
         this.storedBytes = storedBytes;
         long now = System.nanoTime();
-        Arrays.setAll(buckets, _ -> new Bucket(now));
+        Arrays.setAll(buckets, _ -> new TokenBucket(now));
     }
 
     synchronized void spend(Quota rate, long amount) {

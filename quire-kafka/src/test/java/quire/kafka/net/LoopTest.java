@@ -61,7 +61,7 @@ class LoopTest {
             assertThat(heard.get(30, TimeUnit.SECONDS)).isLessThan(10);
         } finally {
             connected.complete(false);
-            loop.stopHelpers();
+            loop.stopSideThreads();
             group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }
     }

@@ -10,7 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A thread beside an event loop, for long tasks. Its queue is bounded by the memory charged for their requests. */
-public final class Helper implements Executor {
+public final class SideThread implements Executor {
     private static final long RECHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private final ThreadPoolExecutor executor;
@@ -18,7 +18,7 @@ public final class Helper implements Executor {
     private volatile @Nullable Thread thread;
 
     /** @param mustWait no task starts while this is true */
-    Helper(String name, BooleanSupplier mustWait) {
+    SideThread(String name, BooleanSupplier mustWait) {
         this.mustWait = mustWait;
         executor = new ThreadPoolExecutor(
                 1,

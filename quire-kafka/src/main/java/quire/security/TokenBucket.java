@@ -4,11 +4,11 @@ package quire.security;
  * A token bucket that may go into debt, and that catches up with the time when it is used, so it needs no timer. A
  * second's worth can be spent at once. The rate comes with each call, since it may change. Not thread-safe.
  */
-public final class Bucket {
+public final class TokenBucket {
     private double spent;
     private long asOfNanos;
 
-    public Bucket(long nowNanos) {
+    public TokenBucket(long nowNanos) {
         asOfNanos = nowNanos;
     }
 

@@ -1,0 +1,35 @@
+package quire.kafka.cluster;
+
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+import quire.model.Catalog;
+import quire.model.Topic;
+
+/** Topics' ids as Kafka's protocol has them. A request gives a topic by name, with a zero id, or else by id alone. */
+public final class TopicIds {
+    private TopicIds() {}
+
+    public static Uuid of(Topic topic) {
+        UUID id = topic.id();
+        return new Uuid(id.getMostSignificantBits(), id.getLeastSignificantBits());
+    }
+
+    public static boolean isGiven(Uuid id) {
+        return !id.equals(Uuid.ZERO_UUID);
+    }
+
+    /** Whoever's it is. Pass the result through {@link quire.kafka.Caller#see}. */
+    public static @Nullable Topic find(Catalog catalog, @Nullable String name, Uuid id) {
+        if (isGiven(id)) {
+            return catalog.topic(new UUID(id.getMostSignificantBits(), id.getLeastSignificantBits()));
+        }
+        return name == null ? null : catalog.topic(name);
+    }
+
+    /** The random half of a new topic's id. Positive, or the id's text could start with a dash, like a tool's option. */
+    public static long newSalt() {
+        return ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    }
+}
