@@ -24,15 +24,14 @@ import quire.replication.JournalLeader;
 import quire.storage.BatchInfo;
 import quire.storage.Replica;
 
-/** This node's time as one journal's leader, from its election to the end of that epoch. */
-final class Leadership implements LedJournal {
+/** This node's time as one journal's leader, from its election to the end of that epoch. The engine thread's. */
+final class Leadership {
     private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
 
     /** Longer than it takes to drop a stalled follower, and shorter than the timeouts that we advise for clients. */
     private static final int STUCK_TICKS = Ticks.ofMillis(2300);
 
     private static final int HANDOVER_TICKS = Ticks.PER_SECOND;
-    private static final int READ_COST = 16 << 10;
     private static final double LOAD_SMOOTHING = 0.2;
 
     /** Waits for a position to be committed, or for a round to be confirmed. */
@@ -45,13 +44,17 @@ final class Leadership implements LedJournal {
     private final JournalLeader leader;
     private final WritePath writes;
     private final FollowerRace race;
+    private final LedJournal view;
     private final long electedNanos;
     private final long quietMillisAtElection;
     private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> confirmations = new ArrayDeque<>();
     private boolean serving;
     private boolean over;
+
+    /** The committed end plus the confirmed round. Both only rise, so it changes whenever either does. */
     private long progressMark;
+
     private int ticksWithoutProgress;
     private int successor = JournalRow.NOBODY;
     private int handoverTicksLeft;
@@ -68,6 +71,16 @@ final class Leadership implements LedJournal {
         this.leader = new JournalLeader(journal.row(), node.cluster().topology(), replica, clock, node);
         this.writes = new WritePath(leader, journal, node);
         this.race = new FollowerRace(journal, leader, node);
+        this.view = new LeadershipView(this, journal, node);
+    }
+
+    /** Any thread may call it. */
+    int epoch() {
+        return epoch;
+    }
+
+    LedJournal view() {
+        return view;
     }
 
     JournalLeader leader() {
@@ -109,6 +122,17 @@ final class Leadership implements LedJournal {
         return result;
     }
 
+    /** See {@link LedJournal#confirm}. */
+    void confirm(CompletableFuture<Boolean> result) {
+        if (over || isStuck()) {
+            result.complete(false);
+        } else {
+            confirmations.add(
+                    new Waiter(leader.requestConfirmation(), outcome -> result.complete(outcome == Outcome.OK)));
+            node.stir(journal);
+        }
+    }
+
     void onApplied(Entry entry) {
         if (serving && entry.payload() instanceof Payload.Batch batch) {
             writes.onApplied(entry, batch);
@@ -133,17 +157,18 @@ final class Leadership implements LedJournal {
         if (!serving && leader.isEstablished()) {
             serving = true;
             noteTakeover();
-            node.publish(journal.id(), this);
+            node.publish(journal.id(), view);
         }
         if (replica.committedEnd() + leader.confirmedRound() != progressMark) {
             progressMark = replica.committedEnd() + leader.confirmedRound();
             ticksWithoutProgress = 0;
         }
-        if (isOpen()) {
-            writes.answerCommitted();
-            writes.admitWaiting();
-        }
         writes.answerCommitted();
+        if (isOpen()) {
+            writes.admitWaiting();
+            // A repeat may have found its original committed already.
+            writes.answerCommitted();
+        }
         release(controlEntries, replica.committedEnd(), Outcome.OK);
         release(confirmations, leader.confirmedRound(), Outcome.OK);
         leader.sendNews();
@@ -206,94 +231,5 @@ final class Leadership implements LedJournal {
         while (!waiters.isEmpty() && waiters.getFirst().mark() <= upToMark) {
             waiters.remove().done().accept(outcome);
         }
-    }
-
-    @Override
-    public int epoch() {
-        return epoch;
-    }
-
-    @Override
-    public long startOffset(long partitionId) {
-        return replica.state().startOffset(partitionId);
-    }
-
-    @Override
-    public long nextOffset(long partitionId) {
-        return replica.state().nextOffset(partitionId);
-    }
-
-    @Override
-    public long retainedBytes(long partitionId) {
-        Partition partition = replica.state().partition(partitionId);
-        return partition == null ? 0 : partition.retainedBytes();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> confirm() {
-        CompletableFuture<Boolean> result = new CompletableFuture<>();
-        node.host().engine().execute(() -> {
-            if (over || isStuck()) {
-                result.complete(false);
-            } else {
-                confirmations.add(
-                        new Waiter(leader.requestConfirmation(), outcome -> result.complete(outcome == Outcome.OK)));
-                node.stir(journal);
-            }
-        });
-        return result;
-    }
-
-    @Override
-    public @Nullable ByteBuffer readFresh(
-            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
-        return replica.readFresh(partitionId, offset, maxBytes, allocator);
-    }
-
-    @Override
-    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
-        long id = topic.partitionId(partition);
-        int cost = READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retainedBytes(id));
-        return node.backlogReads()
-                .fetch(
-                        topic.tenant(),
-                        cost,
-                        consumerAt(id, offset),
-                        () -> replica.read(new OffsetRange(id, offset, nextOffset(id)), maxBytes));
-    }
-
-    @Override
-    public boolean isReadUrgent(long partitionId, long offset) {
-        return node.backlogReads().hasEarned(consumerAt(partitionId, offset));
-    }
-
-    private BacklogReads.Consumer consumerAt(long partitionId, long offset) {
-        return new BacklogReads.Consumer(
-                partitionId,
-                offset,
-                () -> replica.state().partition(partitionId) instanceof Partition held ? held.bytesEver() : 0);
-    }
-
-    @Override
-    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
-            Topic topic, int partition, long offset, long timestamp) {
-        return node.backlogReads()
-                .submit(
-                        topic.tenant(),
-                        READ_COST,
-                        () -> Optional.ofNullable(
-                                replica.firstBatchWithTimestamp(topic.partitionId(partition), offset, timestamp)));
-    }
-
-    @Override
-    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
-        return CompletableFuture.supplyAsync(
-                        () -> journal.retention().cutAt(topic.partitionId(partition), startOffset),
-                        node.host().engine())
-                .thenCompose(cut -> node.backlogReads().submit(topic.tenant(), READ_COST, () -> cut.locate(replica)))
-                .thenComposeAsync(
-                        trim -> appendControl(new Payload.Trims(List.of(trim))),
-                        node.host().engine())
-                .exceptionally(_ -> Outcome.UNAVAILABLE);
     }
 }

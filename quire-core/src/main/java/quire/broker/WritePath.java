@@ -92,7 +92,7 @@ final class WritePath {
     }
 
     private LedJournal led() {
-        return Objects.requireNonNull(journal.leadership());
+        return Objects.requireNonNull(journal.leadership()).view();
     }
 
     /** What it finds is committed, so the answer holds even if this node has stopped leading by then. */
