@@ -63,7 +63,7 @@ final class CatchUp {
 
     /** Asks for whatever comes next, the state or more batches, if the node's budget allows. */
     void proceed() {
-        boolean throttled = firstRound && !journal.isShortOfCopies();
+        boolean throttled = firstRound && !journal.peers().isShortOfCopies();
         if (throttled
                 && !(node.catchUpBudget().tryStart(journal.id())
                         && node.catchUpBudget().hasBytes())) {

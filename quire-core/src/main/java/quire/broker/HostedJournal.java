@@ -83,12 +83,16 @@ final class HostedJournal {
             clock.raiseTo(lastStampMillis());
             leadership = new Leadership(this, clock, node);
             stepAsideIfOffDuty(leadership);
-        } else if (row.hasLeader() && row.leader() != node.self().node()) {
+        } else if (isLedElsewhere()) {
             following = new Following(this, clock, node);
         } else {
             reportLog();
         }
         node.stir(this);
+    }
+
+    private boolean isLedElsewhere() {
+        return row.hasLeader() && row.leader() != node.self().node();
     }
 
     void onMetadata(JournalRow newRow) {
@@ -98,7 +102,7 @@ final class HostedJournal {
             node.telemetry().inSyncChanges++;
         }
         if (row.epoch() != before.epoch()) {
-            leaveRole(row.hasLeader() && row.leader() != node.self().node());
+            leaveRole(isLedElsewhere());
             takeRole();
         } else if (leadership != null) {
             leadership.leader().onMetadata(row, node.cluster().topology());
@@ -111,11 +115,11 @@ final class HostedJournal {
         leaveRole(false);
     }
 
-    private void leaveRole(boolean succeeded) {
+    private void leaveRole(boolean hasSuccessor) {
         farewell.end();
         Leadership ended = leadership;
         leadership = null;
-        if (ended != null && succeeded) {
+        if (ended != null && hasSuccessor) {
             farewell.begin(ended);
         } else if (ended != null) {
             ended.end();
@@ -252,64 +256,25 @@ final class HostedJournal {
     }
 
     private void stepAsideIfOffDuty(Leadership leading) {
-        if (!takesWork(node.self().node()) && node.hearsController() && hasSuccessor()) {
+        boolean offDuty = !node.cluster().topology().takesWork(node.self().node());
+        if (offDuty && node.hearsController() && peers().hasSuccessor()) {
             leading.handOverTo(JournalRow.NOBODY);
         }
     }
 
-    private boolean hasSuccessor() {
-        return node.cluster().topology().inSyncNodes(row).stream()
-                .anyMatch(id -> id != node.self().node() && takesWork(id));
-    }
-
-    private boolean takesWork(int id) {
-        NodeInfo info = node.cluster().topology().node(id);
-        return info != null && info.takesWork();
-    }
-
     /** Whether this node could still make things smoother for clients by waiting before it stops. */
     boolean isWorthWaitingFor() {
-        if (farewell.isUnderWay()) {
-            return true;
-        }
-        List<Integer> inSync = node.cluster().topology().inSyncNodes(row);
-        return row.isLedBy(node.self())
-                ? hasSuccessor()
-                : row.inSync().contains(node.self())
-                        && inSync.stream().filter(this::takesWork).count() >= JournalRow.MIN_COPIES;
+        return farewell.isUnderWay() || peers().canRelieveSelf();
     }
 
-    boolean isShortOfCopies() {
-        return node.cluster().topology().inSyncNodes(row).size() < JournalRow.MIN_COPIES;
-    }
-
-    /** Best to copy from first: an in-sync follower has nearly everything, and a third of the leader's traffic. */
-    List<Integer> otherRunningReplicas() {
-        List<Integer> inSync = node.cluster().topology().inSyncNodes(row);
-        return row.replicas().stream()
-                .filter(id -> {
-                    NodeInfo info = node.cluster().topology().node(id);
-                    return id != node.self().node() && info != null && info.isRunning();
-                })
-                .sorted(Comparator.comparing((Integer id) -> !inSync.contains(id))
-                        .thenComparing(id -> id == row.leader()))
-                .toList();
+    Peers peers() {
+        return new Peers(node.self(), row, node.cluster().topology());
     }
 
     ReplicaStatus status() {
-        Role role;
-        if (leadership != null) {
-            role = leadership.isServing() ? Role.LEADER : Role.STARTING_LEADER;
-        } else if (following == null) {
-            role = Role.LEADERLESS;
-        } else {
-            role = row.inSync().contains(node.self())
-                    ? Role.FOLLOWER
-                    : following.isCopying() ? Role.COPYING : Role.CATCHING_UP;
-        }
         return new ReplicaStatus(
                 id(),
-                role,
+                role(),
                 row.epoch(),
                 replica.committedEnd(),
                 replica.end(),
@@ -320,11 +285,24 @@ final class HostedJournal {
                 waitingFor());
     }
 
+    private Role role() {
+        if (leadership != null) {
+            return leadership.isServing() ? Role.LEADER : Role.STARTING_LEADER;
+        }
+        if (following == null) {
+            return Role.LEADERLESS;
+        }
+        if (row.inSync().contains(node.self())) {
+            return Role.FOLLOWER;
+        }
+        return following.isCopying() ? Role.COPYING : Role.CATCHING_UP;
+    }
+
     private String waitingFor() {
-        if (leadership != null && leadership.isStuck() && !isShortOfCopies()) {
+        if (leadership != null && leadership.isStuck() && !peers().isShortOfCopies()) {
             return "nodes " + leadership.leader().awaitedNodes() + " to flush or answer";
         }
-        if (leadership != null && isShortOfCopies() && repairs.areUnderWay()) {
+        if (leadership != null && peers().isShortOfCopies() && repairs.areUnderWay()) {
             return "an intact copy of what is damaged on node " + row.leader()
                     + "; if no other replica has one, see `quire journal accept-loss`";
         }

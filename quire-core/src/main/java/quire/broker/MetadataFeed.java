@@ -47,8 +47,7 @@ final class MetadataFeed {
 
     /** An incarnation is random, so metadata that names this one is newer than anything the disk may remember. */
     boolean isRegistered() {
-        NodeInfo own = cluster.topology().node(node.self().node());
-        return own != null && own.member().equals(node.self());
+        return cluster.topology().isRegistered(node.self());
     }
 
     void tick() {

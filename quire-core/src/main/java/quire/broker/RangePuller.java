@@ -43,7 +43,7 @@ final class RangePuller {
                 && !wanted.isEmpty()
                 && !node.isDiskFull()
                 && !node.store().isBacklogged()
-                && !journal.otherRunningReplicas().isEmpty();
+                && !journal.peers().copySources().isEmpty();
     }
 
     /**
@@ -55,7 +55,7 @@ final class RangePuller {
         if (!mayPull()) {
             return;
         }
-        List<Integer> sources = journal.otherRunningReplicas();
+        List<Integer> sources = journal.peers().copySources();
         List<OffsetRange> ranges = wanted.stream().limit(RANGES_PER_REQUEST).toList();
         asked = new WantBatches(
                 journal.id(), journal.row().lossEpoch(), node.nextRequestId(), grant.getAsInt(), position, ranges);

@@ -21,6 +21,15 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
         return journals.get(id);
     }
 
+    /** Whether this is its node's latest incarnation, running or not. */
+    public boolean isRegistered(Member member) {
+        return nodes.get(member.node()) instanceof NodeInfo node && node.member().equals(member);
+    }
+
+    public boolean takesWork(int id) {
+        return nodes.get(id) instanceof NodeInfo node && node.takesWork();
+    }
+
     /** Whether this very incarnation is still running, as far as the controller knows. */
     public boolean isRunning(Member member) {
         NodeInfo node = nodes.get(member.node());
