@@ -33,12 +33,11 @@ public final class Engine implements Broker {
     private final MetadataFeed feed;
     private final AdminCalls admin;
     private final ProducerIds producerIds;
+    private final Heartbeat heartbeat;
     private final Suspicions suspicions = new Suspicions();
     private Topology topology = Topology.EMPTY;
     private volatile Standing standing = Standing.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
-    private boolean stopping;
-    private int relief;
 
     public Engine(EngineConfig config, Host host, Store store) {
         this.node = new NodeContext(config, host, store);
@@ -46,6 +45,7 @@ public final class Engine implements Broker {
         this.journals = new Journals(node);
         this.admin = new AdminCalls(node);
         this.producerIds = new ProducerIds(node, admin);
+        this.heartbeat = new Heartbeat(node, journals);
         this.feed = new MetadataFeed(node, journals, this::onMetadata);
         store.listen(journals);
     }
@@ -108,32 +108,7 @@ public final class Engine implements Broker {
             admin.onNewController();
             journals.all().forEach(HostedJournal::onNewController);
         }
-        if (ping.relief() != ControlMessage.Ping.RELIEF_UNKNOWN) {
-            relief = ping.relief();
-        }
-        sendPong(from);
-    }
-
-    private void sendPong(int controller) {
-        List<NodeReport.Load> loads = new ArrayList<>();
-        List<Integer> holed = new ArrayList<>();
-        for (HostedJournal journal : journals.all()) {
-            Leadership leadership = journal.leadership();
-            if (leadership != null) {
-                loads.add(leadership.load());
-            }
-            if (journal.hasHoles()) {
-                holed.add(journal.id());
-            }
-        }
-        var report = new NodeReport(
-                loads,
-                node.followerDelays().take(),
-                node.telemetry().takeCommits(),
-                relief,
-                space == Store.Space.ENOUGH,
-                holed);
-        node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), report));
+        heartbeat.answer(from, ping, space);
     }
 
     private void onMetadata() {
@@ -158,7 +133,7 @@ public final class Engine implements Broker {
         admin.answerReady();
     }
 
-    /** Called every {@link Ticks#MILLIS} milliseconds, without making up for missed calls. */
+    /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
     public void tick() {
         node.contact().tick();
         suspicions.tick();
@@ -214,10 +189,7 @@ public final class Engine implements Broker {
 
     /** Starts passing on this node's journals, ahead of a clean stop. */
     public void beginStop() {
-        stopping = true;
-        if (node.contact().node() != JournalRow.NOBODY) {
-            sendPong(node.contact().node());
-        }
+        heartbeat.announceStop(space);
     }
 
     /** Whether there is nothing left to pass on, or nobody to pass it to. */

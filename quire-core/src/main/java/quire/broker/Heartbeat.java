@@ -1,0 +1,60 @@
+package quire.broker;
+
+import java.util.ArrayList;
+import java.util.List;
+import quire.controller.ControlMessage;
+import quire.controller.NodeReport;
+import quire.model.JournalRow;
+import quire.storage.Store;
+
+/** Answers the controller's pings, each time with a report of how this node and its journals are doing. */
+final class Heartbeat {
+    private final NodeContext node;
+    private final Journals journals;
+    private boolean stopping;
+
+    /** Means nothing to this node, which only keeps it for the next controller. */
+    private int relief;
+
+    Heartbeat(NodeContext node, Journals journals) {
+        this.node = node;
+        this.journals = journals;
+    }
+
+    void answer(int controller, ControlMessage.Ping ping, Store.Space space) {
+        if (ping.relief() != ControlMessage.Ping.RELIEF_UNKNOWN) {
+            relief = ping.relief();
+        }
+        sendPong(controller, space);
+    }
+
+    /** Doesn't wait for the next ping. */
+    void announceStop(Store.Space space) {
+        stopping = true;
+        if (node.contact().node() != JournalRow.NOBODY) {
+            sendPong(node.contact().node(), space);
+        }
+    }
+
+    private void sendPong(int controller, Store.Space space) {
+        List<NodeReport.Load> loads = new ArrayList<>();
+        List<Integer> holed = new ArrayList<>();
+        for (HostedJournal journal : journals.all()) {
+            Leadership leadership = journal.leadership();
+            if (leadership != null) {
+                loads.add(leadership.load());
+            }
+            if (journal.hasHoles()) {
+                holed.add(journal.id());
+            }
+        }
+        var report = new NodeReport(
+                loads,
+                node.followerDelays().take(),
+                node.telemetry().takeCommits(),
+                relief,
+                space == Store.Space.ENOUGH,
+                holed);
+        node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), report));
+    }
+}
