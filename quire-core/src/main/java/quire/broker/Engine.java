@@ -1,6 +1,5 @@
 package quire.broker;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.controller.ControlMessage;
-import quire.controller.NodeReport;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ClusterState;
-import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NodeInfo;

@@ -1,7 +1,5 @@
 package quire.broker;
 
-import java.util.Comparator;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.BrokerStatus.Role;
@@ -10,7 +8,6 @@ import quire.model.Entry;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
 import quire.model.Member;
-import quire.model.NodeInfo;
 import quire.model.OffsetRange;
 import quire.partition.JournalState;
 import quire.partition.TurnedAway;

@@ -1,27 +1,17 @@
 package quire.broker;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.NodeReport;
-import quire.model.CommittedBatch;
 import quire.model.Entry;
 import quire.model.JournalRow;
-import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Ticks;
-import quire.model.Topic;
-import quire.partition.Partition;
 import quire.replication.JournalClock;
 import quire.replication.JournalLeader;
-import quire.storage.BatchInfo;
 import quire.storage.Replica;
 
 /** This node's time as one journal's leader, from its election to the end of that epoch. The engine thread's. */

@@ -14,7 +14,6 @@ import quire.controller.ControlMessage.Pull;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
-import quire.model.NodeInfo;
 import quire.model.Ticks;
 
 /** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */

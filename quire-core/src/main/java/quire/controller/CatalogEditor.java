@@ -1,13 +1,11 @@
 package quire.controller;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand.ConfigureTopic;
@@ -17,36 +15,28 @@ import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
 import quire.model.Catalog;
 import quire.model.Change;
-import quire.model.JournalRow;
-import quire.model.NodeInfo;
 import quire.model.Quota;
 import quire.model.Topic;
 
-/** Decides the catalog's changes for one commit, and finds new partitions their journals. */
+/** Decides the catalog's changes for one commit. */
 final class CatalogEditor {
     private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
 
-    private record Home(int journal, int partitions) {}
-
     private final Catalog catalog;
     private final Draft draft;
-    private final ControllerConfig config;
+    private final JournalPicker picker;
     private final Map<String, Topic> created = new HashMap<>();
     private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
     private final Map<Long, Optional<Topic>> edited = new HashMap<>();
-    private final PriorityQueue<Home> homes =
-            new PriorityQueue<>(Comparator.comparingInt(Home::partitions).thenComparingInt(Home::journal));
-    private @Nullable Placement placement;
     private long nextTopicNumber;
     private long partitionCount;
 
     CatalogEditor(Catalog catalog, Draft draft, ControllerConfig config) {
         this.catalog = catalog;
         this.draft = draft;
-        this.config = config;
+        this.picker = new JournalPicker(catalog, draft, config);
         this.nextTopicNumber = catalog.nextTopicNumber();
         this.partitionCount = catalog.partitionCount();
-        draft.journals().forEach(row -> homes.add(new Home(row.id(), catalog.partitionsIn(row.id()))));
     }
 
     /** Whether this very commit deletes the topic of this name. */
@@ -148,54 +138,18 @@ final class CatalogEditor {
             return AdminResult.refused(
                     Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
         }
-        if (homes.isEmpty() && workers().size() < JournalRow.COPIES) {
+        if (!picker.canPick()) {
             return AdminResult.refused(
                     Code.TOO_FEW_NODES,
                     "a topic needs three running nodes, but there are "
-                            + workers().size());
+                            + picker.workers().size());
         }
         return AdminResult.OK;
     }
 
-    /** Takes the emptiest journals, each once before any twice, so that a topic's partitions are spread. */
     private Topic grown(Topic topic, int partitions) {
-        int[] journals = new int[partitions];
-        List<Home> used = new ArrayList<>();
-        List<NodeInfo> workers = workers();
-        for (int index = 0; index < partitions; index++) {
-            if (index < topic.partitionCount()) {
-                journals[index] = topic.journalOf(index);
-                continue;
-            }
-            addJournalIfDue(workers);
-            if (homes.isEmpty()) {
-                homes.addAll(used);
-                used.clear();
-            }
-            Home home = homes.remove();
-            journals[index] = home.journal();
-            used.add(new Home(home.journal(), home.partitions() + 1));
-            partitionCount++;
-        }
-        homes.addAll(used);
-        return topic.withJournals(journals);
-    }
-
-    private void addJournalIfDue(List<NodeInfo> workers) {
-        int count = draft.topology().journals().size();
-        if (workers.size() >= JournalRow.COPIES && count < config.journalsWanted(workers.size())) {
-            if (placement == null) {
-                placement = new Placement(draft.topology());
-            }
-            draft.put(placement.newJournal(count, workers));
-            homes.add(new Home(count, 0));
-        }
-    }
-
-    private List<NodeInfo> workers() {
-        return draft.topology().nodes().values().stream()
-                .filter(NodeInfo::takesWork)
-                .toList();
+        partitionCount += partitions - topic.partitionCount();
+        return picker.grow(topic, partitions);
     }
 
     private @Nullable Topic current(long number) {

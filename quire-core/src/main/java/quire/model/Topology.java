@@ -23,7 +23,8 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
 
     /** Whether this is its node's latest incarnation, running or not. */
     public boolean isRegistered(Member member) {
-        return nodes.get(member.node()) instanceof NodeInfo node && node.member().equals(member);
+        return nodes.get(member.node()) instanceof NodeInfo node
+                && node.member().equals(member);
     }
 
     public boolean takesWork(int id) {

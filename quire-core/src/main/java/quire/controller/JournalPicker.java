@@ -1,0 +1,73 @@
+package quire.controller;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import quire.model.Catalog;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+
+/** Finds one commit's new partitions their journals, and makes journals until the cluster has as many as it should. */
+final class JournalPicker {
+    private record Fill(int journal, int partitions) {}
+
+    private final Draft draft;
+    private final ControllerConfig config;
+    private final PriorityQueue<Fill> emptiestFirst =
+            new PriorityQueue<>(Comparator.comparingInt(Fill::partitions).thenComparingInt(Fill::journal));
+    private @Nullable Placement placement;
+
+    JournalPicker(Catalog catalog, Draft draft, ControllerConfig config) {
+        this.draft = draft;
+        this.config = config;
+        draft.journals().forEach(row -> emptiestFirst.add(new Fill(row.id(), catalog.partitionsIn(row.id()))));
+    }
+
+    /** Whether there is a journal, or nodes enough to make one. */
+    boolean canPick() {
+        return !emptiestFirst.isEmpty() || workers().size() >= JournalRow.COPIES;
+    }
+
+    /** Takes the emptiest journals, each once before any twice, so that a topic's partitions are spread. */
+    Topic grow(Topic topic, int partitions) {
+        int[] journals = new int[partitions];
+        List<Fill> used = new ArrayList<>();
+        List<NodeInfo> workers = workers();
+        for (int index = 0; index < partitions; index++) {
+            if (index < topic.partitionCount()) {
+                journals[index] = topic.journalOf(index);
+                continue;
+            }
+            addJournalIfDue(workers);
+            if (emptiestFirst.isEmpty()) {
+                emptiestFirst.addAll(used);
+                used.clear();
+            }
+            Fill emptiest = emptiestFirst.remove();
+            journals[index] = emptiest.journal();
+            used.add(new Fill(emptiest.journal(), emptiest.partitions() + 1));
+        }
+        emptiestFirst.addAll(used);
+        return topic.withJournals(journals);
+    }
+
+    private void addJournalIfDue(List<NodeInfo> workers) {
+        int count = draft.topology().journals().size();
+        if (workers.size() >= JournalRow.COPIES && count < config.journalsWanted(workers.size())) {
+            if (placement == null) {
+                placement = new Placement(draft.topology());
+            }
+            draft.put(placement.newJournal(count, workers));
+            emptiestFirst.add(new Fill(count, 0));
+        }
+    }
+
+    List<NodeInfo> workers() {
+        return draft.topology().nodes().values().stream()
+                .filter(NodeInfo::takesWork)
+                .toList();
+    }
+}
