@@ -273,7 +273,7 @@ public final class TestCluster
         close();
     }
 
-    private TopicPartitionInfo describe(String topic, int partition) {
+    public TopicPartitionInfo describe(String topic, int partition) {
         var described = admin().describeTopics(List.of(topic))
                 .allTopicNames()
                 .toCompletionStage()

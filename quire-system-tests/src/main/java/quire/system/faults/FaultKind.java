@@ -48,6 +48,7 @@ enum FaultKind {
     OVERLAPPING(Limit.QUORUM_LOST, Combinations::overlapping, NETWORK),
     ROLLING_KILLS(Limit.QUORUM_LOST, Combinations::rollingKills),
     OLD_DISK_MEETS_LAGGARD(Limit.QUORUM_LOST, Combinations::oldDiskMeetsLaggard),
+    RETURN_CUT_OFF(Limit.SINGLE, Laggard::returnCutOff, NETWORK),
 
     MAINTENANCE(Limit.SINGLE, Operations::maintenance),
     GROW_AND_SHRINK(Limit.SINGLE, Operations::growAndShrink),

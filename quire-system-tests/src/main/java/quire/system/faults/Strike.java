@@ -3,6 +3,7 @@ package quire.system.faults;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import org.apache.kafka.common.TopicPartition;
 import quire.system.Await;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
@@ -65,6 +66,10 @@ final class Strike {
         return cluster.nodes().stream().filter(node -> node != victim).toList();
     }
 
+    List<TopicPartition> hotPartitions() {
+        return recorder.hotPartitions();
+    }
+
     void sleepBetween(int leastMillis, int mostMillis) {
         Await.sleep(Duration.ofMillis(random.nextInt(leastMillis, mostMillis)));
     }
@@ -88,7 +93,7 @@ final class Strike {
         Await.until(
                 "Metadata stops listing " + victim + " as in sync",
                 BEYOND_THE_LIMIT,
-                () -> recorder.hotPartitions().stream()
+                () -> hotPartitions().stream()
                         .noneMatch(hot -> cluster.isListedInSync(victim, hot.topic(), hot.partition())));
     }
 

@@ -9,6 +9,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +17,8 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import quire.system.Await;
+import quire.system.history.Event.Commit;
+import quire.system.history.Event.CommittedOffset;
 import quire.system.history.Event.Read;
 import quire.system.history.Event.RecordsDeleted;
 import quire.system.history.Event.TopicCreated;
@@ -23,8 +26,8 @@ import quire.system.history.Event.Writer;
 import quire.system.recorder.StockWriter.Mode;
 
 /**
- * One name that is given to topic after topic. The history takes each life for a topic of its own, so a message that
- * outlives its topic counts as invented, and one that went to the old topic as lost.
+ * One name that is given to topic after topic. The history takes each life for a topic of its own, so a message
+ * or a group's offset that outlives its topic counts as invented, and one that went to the old topic as lost.
  */
 final class RebornTopic {
     private static final long RETENTION_MILLIS = Duration.ofDays(7).toMillis();
@@ -32,12 +35,14 @@ final class RebornTopic {
     private static final int MESSAGES = 10;
     private static final int MESSAGE_BYTES = 200;
     private static final int LONGEST_REST_MILLIS = 2000;
+    private static final long PROMPT_COMMIT_MICROS = 1_000_000;
 
     private final Session session;
     private final Admin admin;
     private final String name;
     private final List<TopicPartition> partitions;
     private int life;
+    private int groupsAbandoned;
 
     RebornTopic(Session session, Admin admin, String name) {
         this.session = session;
@@ -48,7 +53,7 @@ final class RebornTopic {
                 .toList();
     }
 
-    /** Creates the topic, writes to it, deletes some records, reads the rest, and deletes it. */
+    /** Creates the topic, writes to it, commits an offset, deletes some records, reads the rest, and deletes it. */
     void liveOnce() {
         var creation = admin.createTopics(List.of(Topics.topic(name, PARTITIONS, RETENTION_MILLIS)));
         Optional<Uuid> id = outcome(creation.topicId(name));
@@ -66,12 +71,41 @@ final class RebornTopic {
                 partitions.forEach(partition -> writer.send(partition, MESSAGE_BYTES));
             }
         }
+        String group = name + ".group" + groupsAbandoned;
+        readOffset(group);
+        commitOffset(group);
         deleteSomeRecords(partitions.getFirst());
         rest();
+        readOffset(group);
         try (var reader = new StockReader(session, Read.FINAL_READER, partitions)) {
             reader.readToEnd(() -> true);
         }
         delete(id.get());
+    }
+
+    /** A slow commit may have left an attempt in flight, which could rightly reach the name's next holder. */
+    private void commitOffset(String group) {
+        TopicPartition partition = partitions.getFirst();
+        long askedAt = session.now();
+        var commit = admin.alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(life)));
+        boolean confirmed = outcome(commit.all().thenApply(_ -> true)).isPresent();
+        long at = session.now();
+        session.history.add(new Commit(askedAt, at, group, session.nameOf(partition), life, confirmed));
+        if (!confirmed || at - askedAt > PROMPT_COMMIT_MICROS) {
+            groupsAbandoned++;
+        }
+    }
+
+    private void readOffset(String group) {
+        TopicPartition partition = partitions.getFirst();
+        long askedAt = session.now();
+        outcome(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+                .ifPresent(offsets -> {
+                    OffsetAndMetadata found = offsets.get(partition);
+                    long offset = found == null ? -1 : found.offset();
+                    session.history.add(new CommittedOffset(
+                            askedAt, session.now(), "reborn", group, session.nameOf(partition), offset));
+                });
     }
 
     private void deleteSomeRecords(TopicPartition partition) {

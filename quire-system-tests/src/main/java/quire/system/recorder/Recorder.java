@@ -56,6 +56,7 @@ public final class Recorder implements AutoCloseable {
         if (workload.thorough) {
             var reborn = new RebornTopic(session, admin, "reborn." + topics.run);
             session.spawn("reborn", () -> session.every(Duration.ZERO, reborn::liveOnce));
+            session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
         }
         if (!workload.noGroups) {
             Stream.of("classic", "consumer").forEach(this::startGroup);
@@ -171,6 +172,17 @@ public final class Recorder implements AutoCloseable {
         Collections.shuffle(some);
         try (var reader = new StockReader(session, "backlog", some.subList(0, Math.min(some.size(), 5)))) {
             reader.readToEnd(session::isRunning);
+        }
+    }
+
+    /** In a long run with short retention, these messages would otherwise expire before anyone had read them. */
+    private void rereadSwept() {
+        for (List<TopicPartition> chunk : chunks(topics.swept())) {
+            if (session.isRunning()) {
+                try (var reader = new StockReader(session, "rounds", chunk)) {
+                    reader.readToEnd(session::isRunning);
+                }
+            }
         }
     }
 

@@ -47,6 +47,11 @@ final class Topics {
         return Stream.concat(hot.stream(), steady.stream()).toList();
     }
 
+    /** Those that only the short-lived producers write to. */
+    List<TopicPartition> swept() {
+        return Stream.concat(quiet.stream().skip(steady.size()), late.stream()).toList();
+    }
+
     List<TopicPartition> all() {
         return Stream.of(hot, quiet, late).flatMap(List::stream).toList();
     }

@@ -24,7 +24,8 @@ public final class Workload {
 
     @Option(
             names = "--thorough",
-            description = "Also looks up offsets by time, deletes records, and keeps deleting and recreating a topic.")
+            description = "Also looks up offsets by time, deletes records, keeps deleting and recreating a topic, and"
+                    + " reads the swept partitions every minute.")
     boolean thorough;
 
     @Option(names = "--no-groups", description = "Runs no consumer groups.")
