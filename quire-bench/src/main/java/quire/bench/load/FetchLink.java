@@ -1,5 +1,6 @@
 package quire.bench.load;
 
+import quire.bench.wire.ErrorCodes;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -127,7 +128,7 @@ final class FetchLink {
     private void fetched(@Nullable FetchResponseData response) {
         if (response == null) {
             disconnected();
-        } else if (!Cluster.succeeded(response.errorCode(), "fetch")) {
+        } else if (!ErrorCodes.succeeded(response.errorCode(), "fetch")) {
             client.meter.error("fetch: " + Errors.forCode(response.errorCode()));
             sessionId = 0;
             sessionEpoch = 0;
@@ -155,7 +156,7 @@ final class FetchLink {
             partition.fetchOffset = ListOffsetsRequest.EARLIEST_TIMESTAMP;
             client.router.lost(partition, node);
         } else if (data.errorCode() != 0) {
-            Cluster.succeeded(data.errorCode(), "read " + partition.topic.name);
+            ErrorCodes.endRunIfFatal(Errors.forCode(data.errorCode()), "read " + partition.topic.name);
             client.meter.error("fetch: " + Errors.forCode(data.errorCode()));
             var hint = data.currentLeader();
             if (!client.router.followHint(partition, node, hint.leaderId(), hint.leaderEpoch())) {
@@ -219,7 +220,7 @@ final class FetchLink {
     }
 
     private void position(WirePartition partition, ListOffsetsPartitionResponse answer) {
-        if (!Cluster.succeeded(answer.errorCode(), "list the offsets of " + partition.topic.name)) {
+        if (!ErrorCodes.succeeded(answer.errorCode(), "list the offsets of " + partition.topic.name)) {
             client.router.lost(partition, node);
             return;
         }

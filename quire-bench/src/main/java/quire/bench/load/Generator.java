@@ -73,9 +73,7 @@ public final class Generator implements AutoCloseable {
                 worker.adopt(
                         dealt.stream()
                                 .flatMap(bins -> bins.get(thread).stream())
-                                .toList(),
-                        workload,
-                        layout,
+                                .toList(), layout,
                         cluster::newProducerId,
                         random);
                 worker.loop.execute(worker::start);

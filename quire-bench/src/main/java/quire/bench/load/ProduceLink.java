@@ -1,5 +1,6 @@
 package quire.bench.load;
 
+import quire.bench.wire.ErrorCodes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -181,7 +182,7 @@ final class ProduceLink {
                 }
             }
             default -> {
-                Cluster.succeeded(error.code(), "write to " + partition.topic.name);
+                ErrorCodes.endRunIfFatal(error, "write to " + partition.topic.name);
                 client.meter.error("produce: " + error);
                 partition.outbox.failed(sent.batch);
                 var hint = result.currentLeader();

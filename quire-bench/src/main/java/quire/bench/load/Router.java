@@ -1,5 +1,6 @@
 package quire.bench.load;
 
+import quire.bench.wire.ErrorCodes;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -172,7 +173,7 @@ final class Router {
                 continue;
             }
             boolean news =
-                    Cluster.succeeded(described.errorCode(), "find topic " + topic.name) && route(topic, described);
+                    ErrorCodes.succeeded(described.errorCode(), "find topic " + topic.name) && route(topic, described);
             lookups.answered(topic, news, now);
             for (WirePartition partition : topic.partitions) {
                 if (partition != null && partition.fetchLink == null) {

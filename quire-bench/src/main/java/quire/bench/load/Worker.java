@@ -22,7 +22,8 @@ final class Worker {
     final EventLoop loop;
     final Meter meter;
     final List<StockTenant> stockTenants = new ArrayList<>();
-    private final Router router;
+    private final Workload workload;
+private final Router router;
     private final List<WireClient> clients = new ArrayList<>();
     private final List<WireClient> hotClients = new ArrayList<>();
     private final List<Partition> partitions = new ArrayList<>();
@@ -34,40 +35,18 @@ final class Worker {
     Worker(EventLoop loop, Workload workload, Map<Integer, InetSocketAddress> nodes, Meter meter) {
         this.loop = loop;
         this.meter = meter;
+this.workload = workload;
         router = new Router(loop, workload, nodes, meter);
         sink = meter::offer;
     }
 
-    void adopt(
-            List<Layout.ClientPlan> plans,
-            Workload workload,
-            Layout layout,
-            LongSupplier producerIds,
-            SplittableRandom random) {
+    /** Makes the clients of these plans. Part of construction, so it runs on the caller's thread. */
+    void adopt(List<Layout.ClientPlan> plans, Layout layout, LongSupplier producerIds, SplittableRandom random) {
         for (Layout.ClientPlan plan : plans) {
             if (plan.kind() == Kind.STOCK) {
-                String topic = layout.topic(layout.tenantOf(plan.partitions().getFirst()))
-                        .name();
-                var tenant = new StockTenant(topic, plan.partitions(), workload, loop, meter);
-                stockTenants.add(tenant);
-                partitions.addAll(tenant.partitions);
-                tenant.start();
-                continue;
-            }
-            List<String> tenants = plan.partitions().stream()
-                    .map(layout::tenantOf)
-                    .distinct()
-                    .limit(2)
-                    .map(layout::tenantName)
-                    .toList();
-            var client = new WireClient(
-                    plan.kind(), producerIds.getAsLong(), workload.credentials().of(tenants), workload, router, meter);
-            clients.add(client);
-            if (plan.kind() == Kind.HOT) {
-                hotClients.add(client);
-            }
-            for (int id : plan.partitions()) {
-                partitions.add(router.add(id, layout.topic(layout.tenantOf(id)), layout.indexInTopic(id), client));
+                addStockTenant(plan, layout);
+            } else {
+                addWireClient(plan, layout, producerIds.getAsLong());
             }
         }
         // Apart, so that picking a hot partition searches a small table.
@@ -75,6 +54,27 @@ final class Worker {
                 .collect(Collectors.partitioningBy(partition -> partition.kind == Kind.HOT))
                 .values()) {
             arrivals.add(new Arrivals(group, layout::share, Math.max(1, workload.evenBatch), random.split()));
+        }
+    }
+
+    private void addStockTenant(Layout.ClientPlan plan, Layout layout) {
+        String topic = layout.topic(layout.tenantOf(plan.partitions().getFirst())).name();
+        var tenant = new StockTenant(topic, plan.partitions(), workload, loop, meter);
+        stockTenants.add(tenant);
+        partitions.addAll(tenant.partitions);
+        tenant.start();
+    }
+
+    private void addWireClient(Layout.ClientPlan plan, Layout layout, long producerId) {
+        // Two are enough to show that it serves several, and so can't log in as one of them.
+        List<String> tenants = plan.partitions().stream().map(layout::tenantOf).distinct().limit(2).map(layout::tenantName).toList();
+        var client = new WireClient(plan.kind(), producerId, workload.credentials().of(tenants), workload, router, meter);
+        clients.add(client);
+        if (plan.kind() == Kind.HOT) {
+            hotClients.add(client);
+        }
+        for (int id : plan.partitions()) {
+            partitions.add(router.add(id, layout.topic(layout.tenantOf(id)), layout.indexInTopic(id), client));
         }
     }
 

@@ -1,5 +1,6 @@
 package quire.bench.side;
 
+import quire.bench.wire.ErrorCodes;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -84,11 +85,11 @@ final class GroupCommits extends SideLoad {
                             List.of(new OffsetFetchRequestGroup().setGroupId(id).setTopics(List.of(asked))));
             var offsets = retry(node -> caller.call(node, request, new OffsetFetchResponseData())
                             .map(response -> response.groups().getFirst())
-                            .filter(group -> Cluster.succeeded(group.errorCode(), "read the offsets of " + id))
+                            .filter(group -> ErrorCodes.succeeded(group.errorCode(), "read the offsets of " + id))
                             .map(group -> group.topics().getFirst().partitions())
                             .filter(answers -> answers.stream()
                                     .allMatch(answer ->
-                                            Cluster.succeeded(answer.errorCode(), "read the offsets of " + id))))
+                                            ErrorCodes.succeeded(answer.errorCode(), "read the offsets of " + id))))
                     .stream()
                     .mapToLong(OffsetFetchResponsePartitions::committedOffset)
                     .summaryStatistics();
@@ -110,7 +111,7 @@ final class GroupCommits extends SideLoad {
                             new OffsetCommitRequestTopic().setName(topic.name()).setPartitions(offsets)));
             retry(node -> caller.call(node, request, new OffsetCommitResponseData())
                     .filter(response -> response.topics().getFirst().partitions().stream()
-                            .allMatch(answer -> Cluster.succeeded(answer.errorCode(), "commit for " + id))));
+                            .allMatch(answer -> ErrorCodes.succeeded(answer.errorCode(), "commit for " + id))));
             committed++;
         }
 

@@ -1,5 +1,6 @@
 package quire.bench.side;
 
+import quire.bench.wire.ErrorCodes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -81,8 +82,7 @@ final class Neighbour extends SideLoad {
 
     private void append(RemotePartition partition, Caller caller, int messages, Payloads payloads) {
         long start = System.nanoTime();
-        Cluster.succeeded(
-                partition.append(caller, Batches.Stamp.NONE, messages, payloads).code(),
+        ErrorCodes.endRunIfFatal(partition.append(caller, Batches.Stamp.NONE, messages, payloads),
                 "write the neighbour's messages");
         count("messagesWritten", messages);
         done(start);

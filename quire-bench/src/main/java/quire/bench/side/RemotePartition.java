@@ -1,5 +1,6 @@
 package quire.bench.side;
 
+import quire.bench.wire.ErrorCodes;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -91,7 +92,7 @@ final class RemotePartition {
                                 .setTimestamp(timestamp)))));
         return retry(via -> caller.call(via.leader, request, new ListOffsetsResponseData())
                 .map(response -> response.topics().getFirst().partitions().getFirst())
-                .filter(answer -> Cluster.succeeded(answer.errorCode(), "list the offsets of " + topic))
+                .filter(answer -> ErrorCodes.succeeded(answer.errorCode(), "list the offsets of " + topic))
                 .map(ListOffsetsPartitionResponse::offset));
     }
 
@@ -115,12 +116,12 @@ final class RemotePartition {
     }
 
     private Optional<Long> check(FetchResponseData response, long offset) {
-        if (!Cluster.succeeded(response.errorCode(), "read " + topic)
+        if (!ErrorCodes.succeeded(response.errorCode(), "read " + topic)
                 || response.responses().isEmpty()) {
             return Optional.empty();
         }
         var data = response.responses().getFirst().partitions().getFirst();
-        if (!Cluster.succeeded(data.errorCode(), "read " + topic)) {
+        if (!ErrorCodes.succeeded(data.errorCode(), "read " + topic)) {
             return Optional.empty();
         }
         var checker = new Checker(offset);

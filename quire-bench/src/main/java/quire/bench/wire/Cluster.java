@@ -118,8 +118,7 @@ public final class Cluster {
                                         batch.remove(result.name());
                                         fresh.addAndGet(error == Errors.NONE ? 1 : 0);
                                     } else {
-                                        requireRetriable(
-                                                error,
+                                        ErrorCodes.endRunIfFatal(error,
                                                 "create topic " + result.name() + " (" + result.errorMessage() + ")");
                                     }
                                 }
@@ -153,7 +152,7 @@ public final class Cluster {
                         "get a producer id",
                         patience,
                         broker -> caller.call(broker, request, new InitProducerIdResponseData())
-                                .filter(answer -> succeeded(answer.errorCode(), "get a producer id")))
+                                .filter(answer -> ErrorCodes.succeeded(answer.errorCode(), "get a producer id")))
                 .producerId();
     }
 
@@ -164,22 +163,8 @@ public final class Cluster {
                 patience,
                 broker -> caller.call(broker, request, new FindCoordinatorResponseData())
                         .map(answer -> answer.coordinators().getFirst())
-                        .filter(found -> succeeded(found.errorCode(), "find the coordinator of " + group))
+                        .filter(found -> ErrorCodes.succeeded(found.errorCode(), "find the coordinator of " + group))
                         .map(found -> new InetSocketAddress(found.host(), found.port())));
-    }
-
-    /** True for success and false for an error worth retrying. Any other error ends the run. */
-    public static boolean succeeded(short errorCode, String action) {
-        if (errorCode != 0) {
-            requireRetriable(Errors.forCode(errorCode), action);
-        }
-        return errorCode == 0;
-    }
-
-    private static void requireRetriable(Errors error, String action) {
-        if (!(error.exception() instanceof RetriableException)) {
-            throw new BenchException("could not " + action + ": " + error);
-        }
     }
 
     /** Tries the brokers in turn until one gives an answer. */
