@@ -10,6 +10,8 @@ from .cluster import until
 
 TOPIC = b"bystander"
 PAUSE_SECONDS = 0.01
+SLOWEST = "a bystander's slowest write, ms"
+REFUSED = "a bystander's refused writes"
 
 
 def crc32c(data):
@@ -49,12 +51,11 @@ class Bystander:
         rows = [survey["journals"][journal] for journal in journals]
         partition = next((index for index, row in enumerate(rows) if victim not in row["replicas"]), None)
         if partition is not None:
-            self.figures = {"a bystander's slowest write, ms": 0, "a bystander's refused writes": 0}
+            self.figures = {SLOWEST: 0, REFUSED: 0}
             connection = socket.create_connection(("127.0.0.1", cluster.port(rows[partition]["leader"])))
             threading.Thread(target=self.write, args=(connection, produce_request(partition)), daemon=True).start()
 
     def write(self, connection, request):
-        slowest, refused = self.figures
         error_at = struct.calcsize(">iih") + len(TOPIC) + struct.calcsize(">ii")
         with connection, connection.makefile("rb") as replies:
             while not self.stopping.wait(PAUSE_SECONDS):
@@ -64,8 +65,8 @@ class Bystander:
                     reply = replies.read(int.from_bytes(replies.read(4), "big"))
                 except OSError:
                     reply = b""
-                self.figures[slowest] = max(self.figures[slowest], round(1000 * (time.monotonic() - began)))
-                self.figures[refused] += reply[error_at:error_at + 2] != b"\0\0"
+                self.figures[SLOWEST] = max(self.figures[SLOWEST], round(1000 * (time.monotonic() - began)))
+                self.figures[REFUSED] += reply[error_at:error_at + 2] != b"\0\0"
 
     def stop(self):
         self.stopping.set()

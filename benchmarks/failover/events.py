@@ -17,12 +17,12 @@ def millis_since(moment):
     return round(1000 * (time.monotonic() - moment))
 
 
-def report(survey, node):
+def report_in(survey, node):
     return next(row for row in survey["nodes"] if row["id"] == node)["report"]
 
 
 def counters(survey, node):
-    return report(survey, node)["engine"]["counters"]
+    return report_in(survey, node)["engine"]["counters"]
 
 
 def held_by(survey, node):
@@ -208,7 +208,7 @@ def rolling_restart(cluster, load):
 def spread(cluster, label):
     """The most and least that a node holds, leads, is sent and stores, which takes twenty seconds to measure."""
     def logged(survey, node):
-        return report(survey, node)["storage"]["logBytes"]
+        return report_in(survey, node)["storage"]["logBytes"]
 
     def percents(values):
         return [round(100 * each / statistics.mean(values)) for each in values]
