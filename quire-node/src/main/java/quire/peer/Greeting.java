@@ -8,7 +8,19 @@ import quire.model.Member;
 import quire.model.Message;
 
 /**
- * The first frame each way on a connection.
+ * The first frame each way on a connection. Big-endian.
+ *
+ * <pre>
+ * byte size field
+ *    0    4 magic          "QUIR"
+ *    4    4 version
+ *    8    4 oldestVersion
+ *   12    8 clusterId
+ *   20    4 to
+ *   24    1 lane
+ *   25   20 from           node, incarnation, disk
+ *   45    . address        host, port
+ * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
  * @param to the node that the sender believes it is talking to

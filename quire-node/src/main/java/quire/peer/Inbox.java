@@ -56,7 +56,7 @@ final class Inbox extends ByteToMessageDecoder {
                     peer = greeting.from();
                     links.onGreeting(context.channel(), greeting, dialled);
                 } else {
-                    links.deliver(peer, Messages.read(body));
+                    links.receiver().receive(peer, Messages.read(body));
                 }
             }
         } catch (MalformedException e) {

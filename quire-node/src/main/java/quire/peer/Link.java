@@ -77,7 +77,7 @@ final class Link {
             if (channel == null) {
                 discardPending();
                 if (isRefusal(failure)) {
-                    links.refused(node);
+                    links.receiver().refused(node);
                 }
             }
         });
@@ -124,7 +124,7 @@ final class Link {
             dial();
         }
         if (peer != null) {
-            links.broken(peer);
+            links.receiver().broken(peer);
         }
     }
 

@@ -84,7 +84,7 @@ public final class PeerLinks implements Network {
     @Override
     public void send(int node, Message message) {
         if (node == self.node()) {
-            loop.execute(() -> deliver(self, message));
+            loop.execute(() -> receiver.receive(self, message));
         } else if (!loop.inEventLoop()) {
             loop.execute(() -> send(node, message));
         } else if (addresses.containsKey(node)) {
@@ -160,17 +160,9 @@ public final class PeerLinks implements Network {
         }
     }
 
-    void deliver(Member from, Message message) {
-        receiver.receive(from, message);
-    }
-
-    void broken(Member peer) {
-        receiver.broken(peer);
-    }
-
-    void refused(int node) {
-        receiver.refused(node);
-    }
+    Receiver receiver() {
+return receiver;
+}
 
     Frames frames() {
         return frames;

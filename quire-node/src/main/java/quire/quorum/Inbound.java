@@ -79,14 +79,13 @@ final class Inbound {
         if (!gate.mayVoteFor(Outbound.termSought(request), candidate)) {
             return Outbound.denial(request, gate.termFloor());
         }
-        // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that. Shown no log at
-        // all,
-        // it says no, yet still learns the candidate's term.
+        // Ratis compares with its last entry even when a snapshot that it was sent is ahead of that. Shown no log
+        // at all, it says no, yet still learns the candidate's term.
         RequestVoteRequestProto shown = candidate.reaches(log.end())
                 ? request
                 : request.toBuilder().clearCandidateLastEntry().build();
-        // Ratis's candidates ignore voters that show an empty log. The gate makes their votes safe, and we may need
-        // them.
+        // Ratis's candidates ignore voters that show an empty log. The gate makes their votes safe,
+        // and we may need them.
         return server.requestVote(shown).toBuilder().clearLastEntry().build();
     }
 

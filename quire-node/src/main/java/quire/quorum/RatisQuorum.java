@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 import quire.controller.Quorum;
 
 /**
- * One voter of the controller quorum. Its thread runs one {@link Incarnation} after another: when the disk fails one, the
+ * One voter of the controller quorum. Its thread starts one {@link VoterRun} after another: when the disk fails one, the
  * next checks the files and passes the gate again, as if the process had restarted.
  *
  * <p>A failed append is always followed by {@code notLeading}, and no later append of that term commits without it.
@@ -36,7 +36,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private final Doorbell doorbell = new Doorbell();
     private final Thread supervisor;
     private final AtomicBoolean stopping = new AtomicBoolean();
-    private volatile @Nullable Incarnation running;
+    private volatile @Nullable VoterRun running;
     private volatile String whyNotRunning = "reading the controller's log";
     private volatile boolean diverged;
 
@@ -82,16 +82,16 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     @Override
     public void handOver() {
         Proposer proposer = listener.proposer();
-        Incarnation incarnation = running;
-        if (proposer != null && incarnation != null) {
-            proposer.handOver(incarnation::mayVote);
+        VoterRun run = running;
+        if (proposer != null && run != null) {
+            proposer.handOver(run::mayVote);
         }
     }
 
     /** Never blocks. */
     public QuorumStatus status() {
-        Incarnation incarnation = running;
-        return incarnation == null ? QuorumStatus.notRunning(whyNotRunning) : incarnation.status();
+        VoterRun run = running;
+        return run == null ? QuorumStatus.notRunning(whyNotRunning) : run.status();
     }
 
     /**
@@ -99,9 +99,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
      * They must still be a majority. What only the absent voters hold is lost, even if they come back.
      */
     public void acceptLoss() {
-        Incarnation incarnation = running;
-        if (incarnation != null) {
-            incarnation.acceptLoss();
+        VoterRun run = running;
+        if (run != null) {
+            run.acceptLoss();
         }
     }
 
@@ -137,7 +137,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         while (!stopping.get()) {
             Timestamp began = Timestamp.currentTime();
             try {
-                runIncarnation();
+                runUntilTrouble();
             } catch (ForeignDiskException e) {
                 fatal(String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException e) {
@@ -162,14 +162,14 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         }
     }
 
-    private void runIncarnation() throws IOException {
+    private void runUntilTrouble() throws IOException {
         Identity identity = VoterDisk.prepare(config, diverged);
         diverged = false;
         Alarm alarm = new Alarm();
-        try (Incarnation incarnation = new Incarnation(config, identity, links, listener, alarm, doorbell::ring)) {
-            running = incarnation;
+        try (VoterRun run = new VoterRun(config, identity, links, listener, alarm, doorbell::ring)) {
+            running = run;
             try {
-                tend(incarnation, alarm);
+                tend(run, alarm);
             } finally {
                 running = null;
             }
@@ -178,26 +178,26 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         }
     }
 
-    private void tend(Incarnation incarnation, Alarm alarm) throws IOException {
+    private void tend(VoterRun run, Alarm alarm) throws IOException {
         Timestamp began = Timestamp.currentTime();
         String loggedWait = "";
         boolean steppedAside = false;
         while (!stopping.get()) {
             alarm.throwIfRaised();
-            incarnation.tend();
+            run.tend();
             Proposer proposer = listener.proposer();
             if (proposer != null) {
                 proposer.check();
                 if (proposer.leadership().isHeldUpByOwnDisk()) {
                     LOG.warn("Controller {} is handing over: its disk is slower than the others'", config.nodeId());
-                    proposer.handOver(incarnation::mayVote);
-                } else if (incarnation.hasDamagedFiles() && !steppedAside) {
+                    proposer.handOver(run::mayVote);
+                } else if (run.hasDamagedFiles() && !steppedAside) {
                     // A voter that has fallen behind would be sent them. Only once, since the heir's may be no better.
                     steppedAside = true;
-                    proposer.handOver(incarnation::mayVote);
+                    proposer.handOver(run::mayVote);
                 }
             }
-            String wait = incarnation.status().waitingFor();
+            String wait = run.status().waitingFor();
             if (!wait.isEmpty() && !wait.equals(loggedWait) && began.elapsedTimeMs() > QUIET_WAIT_MILLIS) {
                 LOG.info("Controller {} can't vote yet: {}", config.nodeId(), wait);
                 loggedWait = wait;
@@ -206,7 +206,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         }
     }
 
-    /** One for each incarnation, so that the dying noises of the last can't restart the next. */
+    /** One for each run, so that the dying noises of the last can't restart the next. */
     private final class Alarm implements Trouble {
         private final AtomicReference<@Nullable String> reason = new AtomicReference<>();
 
@@ -233,9 +233,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private final class Requests implements QuorumPort.Handler {
         @Override
         public Frame answer(Frame request) {
-            Incarnation incarnation = running;
+            VoterRun run = running;
             try {
-                return incarnation == null ? request.refusal() : incarnation.answer(request);
+                return run == null ? request.refusal() : run.answer(request);
             } catch (RuntimeException e) {
                 LOG.debug("Ratis closed under a request", e);
                 return request.refusal();
@@ -244,9 +244,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
 
         @Override
         public void hungUp(int voter) {
-            Incarnation incarnation = running;
-            if (incarnation != null && voter == incarnation.status().leaderId()) {
-                incarnation.hurry();
+            VoterRun run = running;
+            if (run != null && voter == run.status().leaderId()) {
+                run.hurry();
             }
         }
     }

@@ -12,7 +12,7 @@ final class Surveyor implements AutoCloseable {
     private static final long PATIENT_MILLIS = 200;
     private static final long SETTLED_MILLIS = 1000;
     /** A wait that lasts is for a person or a machine to come back, and shouldn't cost CPU meanwhile. */
-    private static final int URGENT_ATTEMPTS = 50;
+    private static final long URGENT_FOR_MILLIS = 1000;
 
     private final int voter;
     private final Links links;
@@ -35,7 +35,7 @@ final class Surveyor implements AutoCloseable {
                 keeper.heard(voter, ask());
                 boolean settled = afterAnswer.getAsBoolean();
                 long sinceHurried = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - hurriedAtNanos);
-                boolean urgent = sinceHurried < URGENT_ATTEMPTS * URGENT_MILLIS;
+                boolean urgent = sinceHurried < URGENT_FOR_MILLIS;
                 doorbell.await(urgent ? URGENT_MILLIS : settled ? SETTLED_MILLIS : PATIENT_MILLIS);
             }
         });

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * voter                   the {@link Identity}
- * GROUP/current/          Ratis's log segments, and raft-meta with its term and vote
+ * GROUP/current/          Ratis's log segments, and its {@link TermFile}
  * GROUP/sm/               the latest snapshot
  * damaged/                what the last repair took out, for a person to look at
  * </pre>
@@ -42,12 +42,16 @@ final class VoterDisk {
         this.directory = directory;
         this.identity = identity;
         group = groupDirectory(directory);
-        current = group.resolve("current");
+        current = logDirectory(directory);
         damaged = directory.resolve("damaged");
         snapshots = snapshots(directory);
     }
 
-    static Snapshots snapshots(Path directory) {
+    static Path logDirectory(Path directory) {
+return groupDirectory(directory).resolve("current");
+}
+
+static Snapshots snapshots(Path directory) {
         return new Snapshots(groupDirectory(directory).resolve("sm"));
     }
 
@@ -74,32 +78,6 @@ final class VoterDisk {
         }
         disk.repair();
         return stored.equals(Optional.of(disk.identity)) ? disk.identity : disk.identity.save(directory);
-    }
-
-    /** Whether a restart would find less than has been flushed. Changes nothing, so Ratis may be running. */
-    static Optional<String> findFlaw(Path directory, LogEnd flushed) throws IOException {
-        if (Identity.load(directory).isEmpty()) {
-            return Optional.of("the file that says whose they are is unreadable");
-        }
-        Snapshots snapshots = snapshots(directory);
-        LogEnd end = snapshots.latest();
-        if (!end.isEmpty() && snapshots.read(end).isEmpty()) {
-            return Optional.of("a snapshot fails its checksum");
-        }
-        Path current = groupDirectory(directory).resolve("current");
-        for (SegmentFile segment : SegmentFile.list(current)) {
-            if (segment.lastIndex() > end.index() && segment.firstIndex() <= end.index() + 1) {
-                SegmentFile.Scan scan = segment.scan();
-                if (scan.condition() == SegmentFile.Condition.DAMAGED) {
-                    return Optional.of(segment.path().getFileName() + " is unreadable from byte " + scan.goodBytes());
-                }
-                end = end.max(scan.end());
-            }
-        }
-        if (end.index() < flushed.index()) {
-            return Optional.of("entries after " + end.index() + " are missing");
-        }
-        return holdsTerm(current, flushed.term()) ? Optional.empty() : Optional.of("raft-meta is unreadable");
     }
 
     /** Ratis acknowledges a snapshot that it has received, and drops the log before it, without flushing it. */
@@ -176,25 +154,9 @@ final class VoterDisk {
 
     /** The file has no checksum. A term that is merely too low, or a wrong vote, is covered by the gate's term floor. */
     private void repairTerm(long logTerm) throws IOException {
-        if (!holdsTerm(current, logTerm)) {
+        if (!TermFile.reaches(current, logTerm)) {
             noteDamage("raft-meta is unreadable");
-            Files.createDirectories(current);
-            Files.writeString(current.resolve("raft-meta"), "term=" + logTerm + "\nvotedFor=\n");
-        }
-    }
-
-    private static boolean holdsTerm(Path current, long logTerm) throws IOException {
-        Path meta = current.resolve("raft-meta");
-        return Files.exists(meta) ? storedTerm(meta) >= logTerm : logTerm <= 0;
-    }
-
-    private static long storedTerm(Path meta) throws IOException {
-        try {
-            Properties properties = new Properties();
-            properties.load(new StringReader(Files.readString(meta, ISO_8859_1)));
-            return properties.containsKey("votedFor") ? Long.parseLong(properties.getProperty("term", "")) : -1;
-        } catch (IllegalArgumentException _) {
-            return -1;
+            TermFile.reset(current, logTerm);
         }
     }
 

@@ -21,7 +21,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.Timestamp;
 
 /** One start of a voter: a Ratis server behind a gate that begins closed. */
-final class Incarnation implements AutoCloseable {
+final class VoterRun implements AutoCloseable {
     /** A candidate asks for votes at least once in an election timeout, unless a failed write has killed its thread. */
     private static final long STUCK_CANDIDATE_MILLIS = 10_000;
 
@@ -43,7 +43,7 @@ final class Incarnation implements AutoCloseable {
     private Timestamp lastActive = Timestamp.currentTime();
 
     /** @param onNews runs when {@link #tend} may have something to do */
-    Incarnation(
+    VoterRun(
             QuorumConfig config,
             Identity identity,
             Links links,

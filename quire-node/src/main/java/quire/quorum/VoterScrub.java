@@ -52,9 +52,36 @@ final class VoterScrub {
 
     private Optional<String> look(LogEnd flushed) {
         try {
-            return VoterDisk.findFlaw(directory, flushed);
+            return findFlaw(flushed);
         } catch (IOException e) {
             return Optional.of(e.toString());
         }
     }
+
+    /** Whether a restart would find less than has been flushed. Changes nothing, so Ratis may be running. */
+    private Optional<String> findFlaw(LogEnd flushed) throws IOException {
+        if (Identity.load(directory).isEmpty()) {
+            return Optional.of("the file that says whose they are is unreadable");
+        }
+        Snapshots snapshots = VoterDisk.snapshots(directory);
+        LogEnd end = snapshots.latest();
+        if (!end.isEmpty() && snapshots.read(end).isEmpty()) {
+            return Optional.of("a snapshot fails its checksum");
+        }
+        Path current = VoterDisk.logDirectory(directory);
+        for (SegmentFile segment : SegmentFile.list(current)) {
+            if (segment.lastIndex() > end.index() && segment.firstIndex() <= end.index() + 1) {
+                SegmentFile.Scan scan = segment.scan();
+                if (scan.condition() == SegmentFile.Condition.DAMAGED) {
+                    return Optional.of(segment.path().getFileName() + " is unreadable from byte " + scan.goodBytes());
+                }
+                end = end.max(scan.end());
+            }
+        }
+        if (end.index() < flushed.index()) {
+            return Optional.of("entries after " + end.index() + " are missing");
+        }
+        return TermFile.reaches(current, flushed.term()) ? Optional.empty() : Optional.of("raft-meta is unreadable");
+    }
+
 }
