@@ -108,7 +108,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         voter = localVoter;
         links.listen();
         loop.scheduleWithFixedDelay(() -> fuse.run(engine::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
-        loop.scheduleWithFixedDelay(() -> maintenance.execute(this::review), 1, 1, TimeUnit.SECONDS);
+        new Chore(task -> loop.schedule(task, 1, TimeUnit.SECONDS), maintenance, this::review).schedule();
     }
 
     private void review() {
