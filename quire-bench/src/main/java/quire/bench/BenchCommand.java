@@ -53,11 +53,6 @@ public final class BenchCommand implements Callable<Integer> {
             description = "Show this help.")
     boolean help;
 
-    /** Runs the benchmark without the rest of Quire. */
-    public static void main(String[] arguments) {
-        System.exit(new CommandLine(new BenchCommand()).execute(arguments));
-    }
-
     @Override
     public Integer call() {
         try {

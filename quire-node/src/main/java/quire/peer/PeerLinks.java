@@ -161,8 +161,8 @@ public final class PeerLinks implements Network {
     }
 
     Receiver receiver() {
-return receiver;
-}
+        return receiver;
+    }
 
     Frames frames() {
         return frames;

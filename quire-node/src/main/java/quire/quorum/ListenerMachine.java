@@ -107,7 +107,7 @@ final class ListenerMachine extends BaseStateMachine {
     @Override
     public @Nullable SnapshotInfo getLatestSnapshot() {
         if (installing) {
-            // Ratis drops the log before it has us load the snapshot. 
+            // Ratis drops the log before it has us load the snapshot.
             // Meanwhile we must not seem to have gone backwards.
             try {
                 noteSnapshot(snapshots.latest());

@@ -6,15 +6,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
-import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The file in which Ratis keeps its term and vote, as lines of {@code key=value}. */
 final class TermFile {
@@ -43,5 +35,4 @@ final class TermFile {
             return -1;
         }
     }
-
 }

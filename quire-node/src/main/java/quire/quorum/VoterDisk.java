@@ -1,16 +1,12 @@
 package quire.quorum;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Properties;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
@@ -48,10 +44,10 @@ final class VoterDisk {
     }
 
     static Path logDirectory(Path directory) {
-return groupDirectory(directory).resolve("current");
-}
+        return groupDirectory(directory).resolve("current");
+    }
 
-static Snapshots snapshots(Path directory) {
+    static Snapshots snapshots(Path directory) {
         return new Snapshots(groupDirectory(directory).resolve("sm"));
     }
 

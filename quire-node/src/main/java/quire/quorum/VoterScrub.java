@@ -83,5 +83,4 @@ final class VoterScrub {
         }
         return TermFile.reaches(current, flushed.term()) ? Optional.empty() : Optional.of("raft-meta is unreadable");
     }
-
 }

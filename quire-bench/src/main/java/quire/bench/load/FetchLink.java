@@ -1,6 +1,5 @@
 package quire.bench.load;
 
-import quire.bench.wire.ErrorCodes;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,8 +22,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 import quire.bench.wire.Batches;
-import quire.bench.wire.Cluster;
 import quire.bench.wire.Connection;
+import quire.bench.wire.ErrorCodes;
 
 /**
  * A consumer's connection to one node: one long poll at a time, in a fetch session, so that a request names only the

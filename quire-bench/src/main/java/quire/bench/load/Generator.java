@@ -73,7 +73,8 @@ public final class Generator implements AutoCloseable {
                 worker.adopt(
                         dealt.stream()
                                 .flatMap(bins -> bins.get(thread).stream())
-                                .toList(), layout,
+                                .toList(),
+                        layout,
                         cluster::newProducerId,
                         random);
                 worker.loop.execute(worker::start);

@@ -75,7 +75,7 @@ final class Outbox {
         if (recovering) {
             return false;
         }
-        // Kafka takes any sequence from a producer that it doesn't know, 
+        // Kafka takes any sequence from a producer that it doesn't know,
         // so a second batch could overtake a refused first.
         int window = acknowledgedUpTo == epochStart ? 1 : MAX_IN_FLIGHT;
         return inFlight < window && (retry() != null || (unbatched() > 0 && unresolved.size() < window));

@@ -1,6 +1,5 @@
 package quire.bench.load;
 
-import quire.bench.wire.ErrorCodes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,8 +9,8 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.bench.wire.BenchException;
-import quire.bench.wire.Cluster;
 import quire.bench.wire.Connection;
+import quire.bench.wire.ErrorCodes;
 import quire.bench.wire.ProduceBody;
 
 /**

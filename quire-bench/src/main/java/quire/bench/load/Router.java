@@ -1,6 +1,5 @@
 package quire.bench.load;
 
-import quire.bench.wire.ErrorCodes;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import quire.bench.load.LookupQueue.Lane;
 import quire.bench.wire.BenchException;
 import quire.bench.wire.Cluster;
 import quire.bench.wire.Connection;
+import quire.bench.wire.ErrorCodes;
 import quire.bench.wire.Identity;
 
 /**

@@ -23,7 +23,7 @@ final class Worker {
     final Meter meter;
     final List<StockTenant> stockTenants = new ArrayList<>();
     private final Workload workload;
-private final Router router;
+    private final Router router;
     private final List<WireClient> clients = new ArrayList<>();
     private final List<WireClient> hotClients = new ArrayList<>();
     private final List<Partition> partitions = new ArrayList<>();
@@ -35,7 +35,7 @@ private final Router router;
     Worker(EventLoop loop, Workload workload, Map<Integer, InetSocketAddress> nodes, Meter meter) {
         this.loop = loop;
         this.meter = meter;
-this.workload = workload;
+        this.workload = workload;
         router = new Router(loop, workload, nodes, meter);
         sink = meter::offer;
     }
@@ -58,7 +58,8 @@ this.workload = workload;
     }
 
     private void addStockTenant(Layout.ClientPlan plan, Layout layout) {
-        String topic = layout.topic(layout.tenantOf(plan.partitions().getFirst())).name();
+        String topic =
+                layout.topic(layout.tenantOf(plan.partitions().getFirst())).name();
         var tenant = new StockTenant(topic, plan.partitions(), workload, loop, meter);
         stockTenants.add(tenant);
         partitions.addAll(tenant.partitions);
@@ -67,8 +68,14 @@ this.workload = workload;
 
     private void addWireClient(Layout.ClientPlan plan, Layout layout, long producerId) {
         // Two are enough to show that it serves several, and so can't log in as one of them.
-        List<String> tenants = plan.partitions().stream().map(layout::tenantOf).distinct().limit(2).map(layout::tenantName).toList();
-        var client = new WireClient(plan.kind(), producerId, workload.credentials().of(tenants), workload, router, meter);
+        List<String> tenants = plan.partitions().stream()
+                .map(layout::tenantOf)
+                .distinct()
+                .limit(2)
+                .map(layout::tenantName)
+                .toList();
+        var client =
+                new WireClient(plan.kind(), producerId, workload.credentials().of(tenants), workload, router, meter);
         clients.add(client);
         if (plan.kind() == Kind.HOT) {
             hotClients.add(client);

@@ -1,6 +1,5 @@
 package quire.bench.side;
 
-import quire.bench.wire.ErrorCodes;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.jspecify.annotations.Nullable;
 import quire.bench.wire.Caller;
 import quire.bench.wire.Cluster;
+import quire.bench.wire.ErrorCodes;
 
 /**
  * Groups that each commit a rising number for all of one tenant's partitions. Before each commit, and at the end, a

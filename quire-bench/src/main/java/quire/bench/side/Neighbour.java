@@ -1,6 +1,5 @@
 package quire.bench.side;
 
-import quire.bench.wire.ErrorCodes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -11,6 +10,7 @@ import quire.bench.load.Payloads;
 import quire.bench.wire.Batches;
 import quire.bench.wire.Caller;
 import quire.bench.wire.Cluster;
+import quire.bench.wire.ErrorCodes;
 
 /** One tenant that takes all that it can get. Its loop is closed, so only the cluster's backpressure limits it. */
 final class Neighbour extends SideLoad {
@@ -82,8 +82,8 @@ final class Neighbour extends SideLoad {
 
     private void append(RemotePartition partition, Caller caller, int messages, Payloads payloads) {
         long start = System.nanoTime();
-        ErrorCodes.endRunIfFatal(partition.append(caller, Batches.Stamp.NONE, messages, payloads),
-                "write the neighbour's messages");
+        ErrorCodes.endRunIfFatal(
+                partition.append(caller, Batches.Stamp.NONE, messages, payloads), "write the neighbour's messages");
         count("messagesWritten", messages);
         done(start);
     }

@@ -1,6 +1,5 @@
 package quire.bench.side;
 
-import quire.bench.wire.ErrorCodes;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -29,6 +28,7 @@ import quire.bench.load.Payloads;
 import quire.bench.wire.Batches;
 import quire.bench.wire.Caller;
 import quire.bench.wire.Cluster;
+import quire.bench.wire.ErrorCodes;
 import quire.bench.wire.ProduceBody;
 
 /** Writes and reads one partition a request at a time, following its leader and retrying until there is an answer. */

@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -118,7 +117,8 @@ public final class Cluster {
                                         batch.remove(result.name());
                                         fresh.addAndGet(error == Errors.NONE ? 1 : 0);
                                     } else {
-                                        ErrorCodes.endRunIfFatal(error,
+                                        ErrorCodes.endRunIfFatal(
+                                                error,
                                                 "create topic " + result.name() + " (" + result.errorMessage() + ")");
                                     }
                                 }
