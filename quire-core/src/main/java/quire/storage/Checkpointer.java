@@ -166,10 +166,10 @@ final class Checkpointer {
                 try {
                     write(draft);
                 } catch (DiskFullException e) {
-                    parts.health().onEngine(() -> awaitingSpace = draft);
+                    parts.supervisor().onEngine(() -> awaitingSpace = draft);
                     return;
                 }
-                parts.health().onEngine(() -> {
+                parts.supervisor().onEngine(() -> {
                     finish(draft);
                     noteFlush();
                 });
@@ -183,7 +183,7 @@ final class Checkpointer {
         running = true;
         inBackground(() -> {
             Inventory inventory = takeInventory();
-            parts.health().onEngine(() -> {
+            parts.supervisor().onEngine(() -> {
                 awaitingFlush = draft(inventory);
                 log.flush();
                 noteFlush();
@@ -191,8 +191,8 @@ final class Checkpointer {
         });
     }
 
-    private void inBackground(Health.DiskTask task) {
-        parts.health().run(parts.threads().background(), task);
+    private void inBackground(Supervisor.DiskTask task) {
+        parts.supervisor().run(parts.threads().background(), task);
     }
 
     /** A disk that has harmed one file has likely harmed more, so each new doubt has the pair compared in full. */
@@ -281,7 +281,7 @@ final class Checkpointer {
         if (!entries.isEmpty() && !isIndexed) {
             draft.checkpoint.runs().add(parts.index().add(new MergedCursor(entries)));
         }
-        parts.health().indexBytes.add(files.write(draft.checkpoint, draft.inventory.whole));
+        parts.counters().indexBytes.add(files.write(draft.checkpoint, draft.inventory.whole));
         for (DataFile file : draft.inventory.trash.dataFiles()) {
             parts.spares().dispose(file);
         }

@@ -25,7 +25,7 @@ final class Contents {
 
     Contents(StoreParts parts, SortedMap<String, Long> listing) {
         this.parts = parts;
-        this.reader = new RunReader(parts.disk(), parts.health(), 0);
+        this.reader = new RunReader(parts.disk(), parts.counters(), 0);
         for (DataFile file : parts.files().all()) {
             Long length = listing.get(nameFor(file));
             if (length != null) {
@@ -55,7 +55,7 @@ final class Contents {
 
     void write(DataFile file, EntryList entries) throws IOException {
         Run table = RunWriter.write(parts.disk(), nameFor(file), entries.sorted());
-        parts.health().indexBytes.add(table.length());
+        parts.counters().indexBytes.add(table.length());
         put(file, table);
     }
 
@@ -102,7 +102,7 @@ final class Contents {
             }
         }
 
-        parts.health().readBytes.add(validBytes);
+        parts.counters().readBytes.add(validBytes);
         if (file.address() + validBytes < endAddress) {
             file.markDamaged();
         }

@@ -53,7 +53,7 @@ final class Housekeeper {
     }
 
     private void scheduleRound() {
-        parts.health().run(parts.threads().background(), () -> {
+        parts.supervisor().run(parts.threads().background(), () -> {
             if (round()) {
                 scheduleRound();
             } else {
@@ -70,7 +70,7 @@ final class Housekeeper {
             gauge.adjustReserve();
             parts.spares().tick(outlook, gauge.bytesUntilLow(outlook.flushedAddress()));
             if (parts.spares().shedEarlierLives(outlook) instanceof DataFile open) {
-                parts.health().onEngine(() -> log.closeSegmentIfItIs(open));
+                parts.supervisor().onEngine(() -> log.closeSegmentIfItIs(open));
             }
             writeContents();
             reclaimer.tick(outlook);

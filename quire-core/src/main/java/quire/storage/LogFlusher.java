@@ -14,7 +14,8 @@ import java.util.function.LongConsumer;
 final class LogFlusher {
     private final SegmentFile output;
     private final DataFiles files;
-    private final Health health;
+    private final Supervisor supervisor;
+    private final StoreCounters counters;
     private final Executor lane;
     private final LongConsumer onFlushed;
     private final AtomicBoolean queued = new AtomicBoolean();
@@ -26,7 +27,8 @@ final class LogFlusher {
     LogFlusher(StoreParts parts, LongConsumer onFlushed) {
         this.output = new SegmentFile(parts);
         this.files = parts.files();
-        this.health = parts.health();
+        this.supervisor = parts.supervisor();
+        this.counters = parts.counters();
         this.lane = parts.threads().flusher();
         this.onFlushed = onFlushed;
         this.flushedAddress = parts.cache().endAddress();
@@ -52,7 +54,7 @@ final class LogFlusher {
 
     private void schedule() {
         if (!queued.getAndSet(true)) {
-            health.run(lane, this::flush);
+            supervisor.run(lane, this::flush);
         }
     }
 
@@ -76,8 +78,8 @@ final class LogFlusher {
             isOutOfSpace = true;
         }
         long after = flushedAddress;
-        health.logBytes.add(after - before);
-        health.flushLatency.record(System.nanoTime() - startNanos);
-        health.onEngine(() -> onFlushed.accept(after));
+        counters.logBytes.add(after - before);
+        counters.flushLatency.record(System.nanoTime() - startNanos);
+        supervisor.onEngine(() -> onFlushed.accept(after));
     }
 }

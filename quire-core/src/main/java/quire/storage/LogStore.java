@@ -69,7 +69,7 @@ public final class LogStore implements Store {
     private LogStore(
             Reserve disk, StoreConfig config, StoreThreads threads, RandomGenerator random, DiskRecovery recovery) {
         this.random = random;
-        Health health = new Health(threads.engine());
+        StoreCounters counters = new StoreCounters();
         Liveness liveness = new Liveness(recovery.files());
         Trash trash = recovery.leftovers().toTrash();
         Doubts doubts = recovery.doubts();
@@ -78,13 +78,14 @@ public final class LogStore implements Store {
                 config,
                 disk,
                 threads,
-                health,
+                new Supervisor(threads.engine()),
+                counters,
                 recovery.files(),
                 new LogCache(config.cacheBytes(), recovery.freshAddress()),
                 new RunIndex(
                         config,
                         disk,
-                        health,
+                        counters,
                         liveness,
                         trash,
                         doubts,
@@ -134,7 +135,7 @@ public final class LogStore implements Store {
 
     @Override
     public void listen(Listener listener) {
-        parts.health().listen(listener);
+        parts.supervisor().listen(listener);
     }
 
     @Override
@@ -177,14 +178,14 @@ public final class LogStore implements Store {
         checkpointer.noteFlush();
         for (Holdings replica : risen) {
             if (!replica.isDropped()) {
-                parts.health().flushed(replica.journal());
+                parts.supervisor().flushed(replica.journal());
             }
         }
     }
 
     @Override
     public void tick(long nowMillis) {
-        if (parts.health().isStopped()) {
+        if (parts.supervisor().isStopped()) {
             return;
         }
         shedMemory();
@@ -249,14 +250,14 @@ public final class LogStore implements Store {
 
     @Override
     public StoreStats stats() {
-        Health health = parts.health();
+        StoreCounters counters = parts.counters();
         return new StoreStats(
-                health.flushLatency.snapshot(),
-                health.logBytes.sum(),
-                health.splitBytes.sum(),
-                health.indexBytes.sum(),
-                health.readBytes.sum(),
-                health.damagedRanges.sum(),
+                counters.flushLatency.snapshot(),
+                counters.logBytes.sum(),
+                counters.splitBytes.sum(),
+                counters.indexBytes.sum(),
+                counters.readBytes.sum(),
+                counters.damagedRanges.sum(),
                 housekeeper.gauge().usedBytes(),
                 housekeeper.gauge().freeBytes(),
                 parts.files().count() + parts.index().runs().size(),
@@ -265,7 +266,7 @@ public final class LogStore implements Store {
 
     @Override
     public void close() {
-        parts.health().stop();
+        parts.supervisor().stop();
         parts.disk().close();
     }
 }

@@ -142,7 +142,7 @@ final class LogWriter {
         }
         if (!flushScheduled) {
             flushScheduled = true;
-            parts.health().onEngine(() -> {
+            parts.supervisor().onEngine(() -> {
                 flushScheduled = false;
                 flush();
             });

@@ -225,7 +225,8 @@ final class PartitionReader {
                     if (e instanceof DamagedRunException damaged) {
                         parts.index().noteDamage(damaged.run());
                     } else if (e instanceof Missing missing && isIndexWhole && isIndexWhole()) {
-                        parts.health().damaged(replica, missing.range);
+                        parts.counters().damagedRanges.increment();
+                        parts.supervisor().damaged(replica, missing.range);
                     }
                     throw e;
                 }

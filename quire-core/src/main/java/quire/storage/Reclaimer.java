@@ -130,7 +130,7 @@ final class Reclaimer {
         FileUsage next = nextToSurvey(outlook);
         if (next == null) {
             // They must be in the segment that is being written.
-            parts.health().onEngine(() -> log.closeSegmentIfMostlyDead(unlocatedDeadBytes));
+            parts.supervisor().onEngine(() -> log.closeSegmentIfMostlyDead(unlocatedDeadBytes));
             return false;
         }
         surveyOrder.addLast(next);

@@ -66,7 +66,7 @@ final class RecordReader {
 
     /** Fills a part of the whole, whose position it advances by what it could read. Returns whether that was all. */
     private boolean readFully(DataFile file, long address, ByteBuffer part, ByteBuffer whole) throws IOException {
-        parts.health().readBytes.add(part.remaining());
+        parts.counters().readBytes.add(part.remaining());
         try {
             if (!wantsNeighbours && part.hasRemaining()) {
                 parts.disk().expectRead(file.name(), address - file.address(), part.remaining());

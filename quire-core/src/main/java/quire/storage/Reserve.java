@@ -80,7 +80,7 @@ final class Reserve implements Disk {
         return false;
     }
 
-    private void withRoom(String name, Health.DiskTask task) throws IOException {
+    private void withRoom(String name, Supervisor.DiskTask task) throws IOException {
         while (true) {
             try {
                 task.run();

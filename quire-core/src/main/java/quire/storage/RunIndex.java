@@ -24,7 +24,7 @@ final class RunIndex {
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}\\.index");
 
     private final Disk disk;
-    private final Health health;
+    private final StoreCounters counters;
     private final RunReader reader;
     private final Liveness liveness;
     private final Trash trash;
@@ -44,7 +44,7 @@ final class RunIndex {
     RunIndex(
             StoreConfig config,
             Disk disk,
-            Health health,
+            StoreCounters counters,
             Liveness liveness,
             Trash trash,
             Doubts doubts,
@@ -52,8 +52,8 @@ final class RunIndex {
             Set<String> namesOnDisk) {
         this.doubts = doubts;
         this.disk = disk;
-        this.health = health;
-        this.reader = new RunReader(disk, health, config.indexCacheBytes());
+        this.counters = counters;
+        this.reader = new RunReader(disk, counters, config.indexCacheBytes());
         this.liveness = liveness;
         this.trash = trash;
         this.entriesPerStep = config.entriesPerStep();
@@ -164,7 +164,7 @@ final class RunIndex {
 
     private void publish(List<Run> replaced, Run run) throws IOException {
         disk.sync(run.name());
-        health.indexBytes.add(run.length());
+        counters.indexBytes.add(run.length());
         replace(replaced, List.of(run));
     }
 

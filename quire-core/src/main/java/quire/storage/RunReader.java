@@ -22,13 +22,13 @@ final class RunReader {
     }
 
     private final Disk disk;
-    private final Health health;
+    private final StoreCounters counters;
     private final LinkedHashMap<BlockKey, byte[]> cache = new LinkedHashMap<>(16, 0.75f, true);
     private long roomBytes;
 
-    RunReader(Disk disk, Health health, int cacheBytes) {
+    RunReader(Disk disk, StoreCounters counters, int cacheBytes) {
         this.disk = disk;
-        this.health = health;
+        this.counters = counters;
         this.roomBytes = cacheBytes;
     }
 
@@ -80,7 +80,7 @@ final class RunReader {
     }
 
     private byte[] read(Run run, long position, int length) throws IOException {
-        health.readBytes.add(length);
+        counters.readBytes.add(length);
         try {
             ByteBuffer bytes = disk.read(run.name(), position, length);
             if (bytes.limit() == length) {

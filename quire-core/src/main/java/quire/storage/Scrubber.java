@@ -31,7 +31,7 @@ final class Scrubber {
         this.parts = parts;
         this.stepBytes = Math.max(MIN_STEP_BYTES, parts.config().stepBytes());
 
-        this.runReader = new RunReader(parts.disk(), parts.health(), 0);
+        this.runReader = new RunReader(parts.disk(), parts.counters(), 0);
     }
 
     void tick(Outlook outlook) throws IOException {
@@ -71,7 +71,7 @@ final class Scrubber {
             address = record == null ? end : record.end();
         }
         long checkedBytes = address - from;
-        parts.health().readBytes.add(checkedBytes);
+        parts.counters().readBytes.add(checkedBytes);
         if (address >= end) {
             files.removeFirst();
             address = 0;

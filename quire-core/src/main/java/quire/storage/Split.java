@@ -58,7 +58,7 @@ final class Split {
             bytes += entry.recordBytes();
             if (record != null && !MergedCursor.overrides(lastCopied, entry)) {
                 output().add(entry, record, Objects.requireNonNull(parts.files().holding(entry.address())));
-                parts.health().splitBytes.add(record.length());
+                parts.counters().splitBytes.add(record.length());
                 lastCopied = entry;
             }
         }
@@ -101,7 +101,7 @@ final class Split {
         }
         finished.forEach((file, table) -> {
             contents.put(file, table);
-            parts.health().indexBytes.add(table.length());
+            parts.counters().indexBytes.add(table.length());
         });
 
         return begun;

@@ -129,7 +129,7 @@ public final class StoreInspector {
         }
         Map<Partition, Long> reached = new HashMap<>();
         try {
-            RunReader reader = new RunReader(disk, new Health(Runnable::run), 0);
+            RunReader reader = new RunReader(disk, new StoreCounters(), 0);
             for (Run run : recovery.checkpoint().runs()) {
                 sources.add(reader.scan(run));
             }

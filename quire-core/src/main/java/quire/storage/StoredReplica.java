@@ -21,7 +21,7 @@ final class StoredReplica implements Replica {
     private final Holdings holdings;
     private final LogWriter log;
     private final LogCache cache;
-    private final Health health;
+    private final Supervisor supervisor;
     private final PartitionReader reader;
     private final RandomGenerator random;
     private long flushedEnd;
@@ -36,7 +36,7 @@ final class StoredReplica implements Replica {
         this.holdings = tail.holdings();
         this.log = log;
         this.cache = parts.cache();
-        this.health = parts.health();
+        this.supervisor = parts.supervisor();
         this.reader = new PartitionReader(holdings, parts);
         this.random = random;
         this.flushedEnd = tail.end();
@@ -121,7 +121,7 @@ final class StoredReplica implements Replica {
     public void commit(long newCommittedEnd) {
         require(newCommittedEnd <= end(), "commit up to", newCommittedEnd);
         while (committedEnd() < newCommittedEnd) {
-            health.applied(holdings.journal(), tail.commitNext());
+            supervisor.applied(holdings.journal(), tail.commitNext());
         }
     }
 

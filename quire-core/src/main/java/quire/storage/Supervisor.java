@@ -9,15 +9,8 @@ import quire.model.Entry;
 import quire.model.Histogram;
 import quire.model.OffsetRange;
 
-/** What all parts of a store share: its counters, its listener, and whether it may still touch the disk. */
-final class Health {
-    final Histogram.Recorder flushLatency = new Histogram.Recorder();
-    final LongAdder logBytes = new LongAdder();
-    final LongAdder splitBytes = new LongAdder();
-    final LongAdder indexBytes = new LongAdder();
-    final LongAdder readBytes = new LongAdder();
-    final LongAdder damagedRanges = new LongAdder();
-
+/** Runs a store's tasks and tells its listener what happens, until the store is closed or a task fails. */
+final class Supervisor {
     private final Executor engine;
     private final AtomicBoolean stopped = new AtomicBoolean();
     private Store.@Nullable Listener listener;
@@ -26,7 +19,7 @@ final class Health {
         void run() throws IOException;
     }
 
-    Health(Executor engine) {
+    Supervisor(Executor engine) {
         this.engine = engine;
     }
 
@@ -90,7 +83,6 @@ final class Health {
 
     /** Any thread may call it. */
     void damaged(Holdings replica, OffsetRange range) {
-        damagedRanges.increment();
         onEngine(() -> {
             if (listener != null && !replica.isDropped()) {
                 listener.damaged(replica.journal(), range);
