@@ -122,7 +122,7 @@ public final class Engine implements Broker {
             if (standing == Standing.STARTING) {
                 node.contact().onRegistered();
             } else {
-                node.telemetry().describe(before, topology, host.elapsedNanos());
+                node.telemetry().timeline().noteChanges(before, topology, host.elapsedNanos());
             }
             reviewStanding();
             suspicions.onMetadata(topology);
@@ -181,7 +181,7 @@ public final class Engine implements Broker {
     }
 
     private void note(String text) {
-        node.telemetry().noteOwn(text, host.elapsedNanos());
+        node.telemetry().timeline().noteOwn(text, host.elapsedNanos());
     }
 
     /** Starts passing on this node's journals, ahead of a clean stop. */
@@ -211,7 +211,7 @@ public final class Engine implements Broker {
                 replicas,
                 telemetry.counters(),
                 telemetry.busiestTenants(),
-                telemetry.events(host.elapsedNanos()));
+                telemetry.timeline().events(host.elapsedNanos()));
     }
 
     @Override

@@ -8,7 +8,6 @@ import quire.controller.ControlMessage.AdminRequest;
 import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.Member;
-import quire.model.NodeInfo;
 import quire.model.Receipt;
 import quire.model.Receipts;
 import quire.model.Ticks;
@@ -59,8 +58,7 @@ final class AdminQueue {
             Arrival arrival = waiting.remove();
             Member from = arrival.from();
             AdminRequest request = arrival.request();
-            boolean stillThere = draft.topology().node(from.node()) instanceof NodeInfo node
-                    && node.member().equals(from);
+            boolean stillThere = draft.topology().isRegistered(from);
             if (!stillThere || receipts.isOutdated(from, request.id())) {
                 continue;
             }

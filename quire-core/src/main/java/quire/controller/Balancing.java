@@ -39,7 +39,7 @@ final class Balancing {
                 .filter(row -> row.leader() == node)
                 .mapToDouble(weights::of)
                 .sum();
-        return (led + weights.of(journal)) / strain.shouldLead(node);
+        return (led + weights.of(journal)) / strain.leadShare(node);
     }
 
     int relief(int node) {

@@ -17,7 +17,6 @@ import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Network;
-import quire.model.NodeInfo;
 
 /**
  * One voter of the controller quorum. Every voter keeps the committed metadata and hands it to nodes that ask, so a node
@@ -61,8 +60,7 @@ public final class Controller implements Quorum.Listener {
             return;
         }
         if (message instanceof Hello && state.clusterId() != 0) {
-            boolean registered = state.topology().node(from.node()) instanceof NodeInfo node
-                    && node.member().equals(from);
+            boolean registered = state.topology().isRegistered(from);
             network.send(from.node(), new Offer(state.clusterId(), state.version(), registered));
         }
         if (active != null) {

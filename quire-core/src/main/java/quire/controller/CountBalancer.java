@@ -56,7 +56,7 @@ final class CountBalancer {
     private Stream<Move> movesOf(JournalRow row, NodeInfo target) {
         return row.replicas().stream()
                 .filter(source -> placement.replicasOn(source) >= placement.replicasOn(target.id()) + 2)
-                .filter(_ -> row.leaving() == JournalRow.NOBODY
+                .filter(_ -> !row.isMoving()
                         && row.hasLeader()
                         && topology.inSyncNodes(row).size() == JournalRow.COPIES)
                 .map(topology::node)
@@ -68,8 +68,7 @@ final class CountBalancer {
     private double drawbacks(Move move, NodeInfo target) {
         int source = move.source().id();
         double extra = weights.of(move.row()) - 1;
-        List<Integer> staying =
-                move.row().replicas().stream().filter(node -> node != source).toList();
+        List<Integer> staying = move.row().replicasBut(source);
         return extra * (surplus.get(target.id()) - surplus.get(source) + extra)
                 + placement.overlap(target.id(), staying)
                 + (source == move.row().home() ? 1 : 0);

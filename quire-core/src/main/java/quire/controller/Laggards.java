@@ -37,7 +37,7 @@ final class Laggards {
         }
     }
 
-    boolean include(int node) {
+    boolean contains(int node) {
         return secondsBehind.get(node) >= LASTING_SECONDS;
     }
 }

@@ -63,7 +63,7 @@ final class LeaderBalancer {
         second++;
         Spread spread = new Spread(
                 sharers,
-                strain::shouldLead,
+                strain::leadShare,
                 draft.journals().stream()
                         .map(row -> new Spread.Piece(row.home(), weights.of(row)))
                         .toList());
@@ -101,7 +101,7 @@ final class LeaderBalancer {
     }
 
     private boolean mayMove(JournalRow row, boolean calm) {
-        return row.leaving() == JournalRow.NOBODY
+        return !row.isMoving()
                 && (strain.isRelieved(row.home())
                         || (calm && row.leader() == row.home() && second >= restsUntil.get(row.id())));
     }

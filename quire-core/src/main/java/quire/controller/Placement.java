@@ -79,8 +79,7 @@ final class Placement {
 
     /** How many more of the journal's other replicas are in the target's rack than in the source's. */
     static long bunching(JournalRow row, NodeInfo source, NodeInfo target, Topology topology) {
-        List<Integer> staying =
-                row.replicas().stream().filter(node -> node != source.id()).toList();
+        List<Integer> staying = row.replicasBut(source.id());
         return sharingRack(target, staying, topology) - sharingRack(source, staying, topology);
     }
 

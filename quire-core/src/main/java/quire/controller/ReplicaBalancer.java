@@ -76,7 +76,7 @@ final class ReplicaBalancer {
      */
     void plan(Draft draft, List<Integer> sharers, boolean calm) {
         Topology topology = draft.topology();
-        Spread spread = new Spread(sharers, strain::shouldHold, pieces(topology));
+        Spread spread = new Spread(sharers, strain::holdShare, pieces(topology));
         Set<Integer> moving = nodesInMoves(topology);
         laggards.observe(topology);
         if (!outliers.observe(spread)) {
@@ -91,10 +91,10 @@ final class ReplicaBalancer {
         Map<Integer, List<JournalRow>> held = movableByNode(topology);
         List<Swap> swaps = new ArrayList<>();
         for (NodeInfo from : draft.nodes()) {
-            boolean inTurn = !throttled && free.contains(from) && (calm || strain.shouldHold(from.id()) < 1);
+            boolean inTurn = !throttled && free.contains(from) && (calm || strain.holdShare(from.id()) < 1);
             if (inTurn || isSwamped(from.id(), spread, topology)) {
                 free.stream()
-                        .filter(to -> !laggards.include(to.id())
+                        .filter(to -> !laggards.contains(to.id())
                                 && outliers.secondsInNeed(from.id(), to.id(), spread) > 0
                                 && spread.margin(0, from.id(), to.id()) > leastMargin())
                         .forEach(to -> addSwaps(from, to, held, topology, spread, swaps));
@@ -118,9 +118,9 @@ final class ReplicaBalancer {
     private static Set<Integer> nodesInMoves(Topology topology) {
         Set<Integer> nodes = new HashSet<>();
         for (JournalRow row : topology.journals()) {
-            if (row.leaving() != JournalRow.NOBODY) {
+            if (row.isMoving()) {
                 nodes.add(row.leaving());
-                nodes.add(row.replicas().getLast());
+                nodes.add(row.newcomer());
             }
         }
         return nodes;
@@ -128,7 +128,7 @@ final class ReplicaBalancer {
 
     /** Its journals are a copy short, so it waits for nothing but its own last swap. */
     private boolean isSwamped(int node, Spread spread, Topology topology) {
-        return laggards.include(node)
+        return laggards.contains(node)
                 && spread.on(node) > WANTED.most()
                 && topology.journals().stream().noneMatch(row -> row.leaving() == node);
     }
@@ -137,7 +137,7 @@ final class ReplicaBalancer {
     private Map<Integer, List<JournalRow>> movableByNode(Topology topology) {
         Map<Integer, List<JournalRow>> held = new HashMap<>();
         topology.journals().stream()
-                .filter(row -> row.leaving() == JournalRow.NOBODY)
+                .filter(row -> !row.isMoving())
                 .sorted(Comparator.comparingDouble(row -> weights.of(row) + weights.retainedBytes(row) / DEAR_BYTES))
                 .forEach(row -> row.replicas().stream()
                         .filter(node -> isMovable(row, node, topology))
@@ -151,7 +151,7 @@ final class ReplicaBalancer {
         List<Integer> inSync = topology.inSyncNodes(row);
         return inSync.contains(node)
                 ? inSync.size() == JournalRow.COPIES && row.leader() == row.home()
-                : inSync.size() == JournalRow.COPIES - 1 && laggards.include(node);
+                : inSync.size() == JournalRow.COPIES - 1 && laggards.contains(node);
     }
 
     private void addSwaps(

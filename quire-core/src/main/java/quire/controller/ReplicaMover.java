@@ -45,8 +45,8 @@ final class ReplicaMover {
         List<Yield> yields = new ArrayList<>();
         Int2IntOpenHashMap arriving = new Int2IntOpenHashMap();
         for (JournalRow row : draft.journals()) {
-            if (row.leaving() != JournalRow.NOBODY && !conclude(row, draft, yields)) {
-                arriving.addTo(row.replicas().getLast(), 1);
+            if (row.isMoving() && !conclude(row, draft, yields)) {
+                arriving.addTo(row.newcomer(), 1);
             }
         }
         begin(draft, arriving);
@@ -61,7 +61,7 @@ final class ReplicaMover {
     }
 
     private boolean conclude(JournalRow row, Draft draft, List<Yield> yields) {
-        int newcomer = row.replicas().getLast();
+        int newcomer = row.newcomer();
         List<Integer> inSync = draft.topology().inSyncNodes(row);
         if (mustLeave(draft.topology().node(newcomer)) && drop(newcomer, row, draft)) {
             return true;
@@ -94,11 +94,7 @@ final class ReplicaMover {
         }
         // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
         JournalRow rest = row.withLeader(row.leader())
-                .withReplicas(
-                        row.replicas().stream()
-                                .filter(replica -> replica != node)
-                                .toList(),
-                        JournalRow.NOBODY)
+                .withReplicas(row.replicasBut(node), JournalRow.NOBODY)
                 .withInSync(members);
         draft.put(node == row.home() && row.hasLeader() ? rest.withHome(row.leader()) : rest);
         return true;
@@ -123,7 +119,7 @@ final class ReplicaMover {
         List<NodeInfo> trusted =
                 draft.nodes().stream().filter(detector::isTrusted).toList();
         for (JournalRow row : draft.journals()) {
-            if (row.leaving() == JournalRow.NOBODY && row.hasLeader()) {
+            if (!row.isMoving() && row.hasLeader()) {
                 evacuate(row, draft, trusted, placement, arriving);
             }
         }
@@ -139,8 +135,7 @@ final class ReplicaMover {
                 .sorted(Comparator.comparing(NodeInfo::isRunning))
                 .toList();
         for (NodeInfo source : sources) {
-            List<Integer> staying =
-                    row.replicas().stream().filter(node -> node != source.id()).toList();
+            List<Integer> staying = row.replicasBut(source.id());
             Optional<NodeInfo> target =
                     placement.bestBeside(staying, trusted).filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
             if (target.isPresent()) {

@@ -126,8 +126,7 @@ final class Strain {
 
     /** Standing in for another node, or copying a journal. */
     private static boolean hasPassingWork(int id, JournalRow row) {
-        return (row.leader() == id && row.home() != id)
-                || (row.leaving() != JournalRow.NOBODY && row.replicas().getLast() == id);
+        return (row.leader() == id && row.home() != id) || (row.isMoving() && row.newcomer() == id);
     }
 
     private void judgeAsFollower(History history, Delay delay, IntPredicate overloaded) {
@@ -197,11 +196,11 @@ final class Strain {
         return relief(node) == 1;
     }
 
-    double shouldLead(int node) {
+    double leadShare(int node) {
         return STEPS.get(Math.max(0, relief(node))).leads();
     }
 
-    double shouldHold(int node) {
+    double holdShare(int node) {
         return STEPS.get(Math.max(0, relief(node))).holds();
     }
 }

@@ -76,6 +76,20 @@ public record JournalRow(
         return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch);
     }
 
+    /** Whether the {@link #newcomer} is taking over from {@code leaving}. */
+    public boolean isMoving() {
+        return leaving != NOBODY;
+    }
+
+    /** Only while it {@linkplain #isMoving is moving}. */
+    public int newcomer() {
+        return replicas.getLast();
+    }
+
+    public List<Integer> replicasBut(int node) {
+        return replicas.stream().filter(replica -> replica != node).toList();
+    }
+
     /** Adds a replica that is to take over from another. */
     public JournalRow withMove(int from, int to) {
         return withReplicas(Stream.concat(replicas.stream(), Stream.of(to)).toList(), from);

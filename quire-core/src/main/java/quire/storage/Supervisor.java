@@ -3,10 +3,8 @@ package quire.storage;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import quire.model.Entry;
-import quire.model.Histogram;
 import quire.model.OffsetRange;
 
 /** Runs a store's tasks and tells its listener what happens, until the store is closed or a task fails. */
