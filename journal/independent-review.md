@@ -123,6 +123,6 @@ mirrored because a follower is now asked first, and the generator's matching of 
 ### Left open
 - One benchmark search under overload, on 30 nodes at `5bb5b80`, counted 3 misplaced messages among 29.8 M. That matching is
   the likely cause, but it was not reproduced. The runs above counted none among 81 M.
-- If a topic is deleted while a group coordinator is loading, the library logs two errors with stack traces. Offsets carry
-  their topic's id, so those left behind should not be served, but the recorder doesn't check that.
+- If a topic is deleted while a group's shard is loading, its offsets may stay in the shard until the next load.
+  `CommittedOffsetsTest` shows that they are not served.
 - The review had at most seven nodes, no overload and no clock jumps.

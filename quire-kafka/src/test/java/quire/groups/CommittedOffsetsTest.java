@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
@@ -181,6 +182,34 @@ class CommittedOffsetsTest {
 
         assertThat(groups.committedOffset()).isEqualTo(-1);
         assertThat(groups.fetch(null).topics()).isEmpty();
+    }
+
+    @Test
+    void norWhileTheOldOffsetsAreStillInTheShard() {
+        groups.commit(5);
+        broker.holdAppends(true);
+
+        recreateTopic();
+        eventually(broker::heldAppends, held -> held == 1);
+
+        assertThat(groups.committedOffset()).isEqualTo(-1);
+        assertThat(groups.fetch(null).topics()).isEmpty();
+        broker.holdAppends(false);
+    }
+
+    @Test
+    void norIfThatOneWasDeletedAtAnyMomentOfTheShardsLoading() {
+        for (int micros = 0; micros < 3000; micros += 30) {
+            groups.commit(5);
+            groups.loseLeadership();
+
+            groups.regainLeadership();
+            LockSupport.parkNanos(1000L * micros);
+            recreateTopic();
+
+            assertThat(groups.committedOffset()).isEqualTo(-1);
+            assertThat(groups.fetch(null).topics()).isEmpty();
+        }
     }
 
     private void recreateTopic() {
