@@ -139,6 +139,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
 
     void close() {
         loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        links.close();
         store.close();
     }
 

@@ -74,6 +74,11 @@ public final class PeerLinks implements Network {
         sockets.listen(() -> new Inbox(this, null));
     }
 
+    /** Blocks, so not for the loop's own thread. */
+    public void close() {
+        sockets.close();
+    }
+
     public void topologyChanged(Topology newTopology) {
         topology = newTopology;
         topology.nodes().values().stream()

@@ -13,10 +13,13 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,6 +32,7 @@ import quire.security.Tls;
 /** Opens the sockets between nodes, on epoll where there is one. */
 public final class Sockets {
     private static final int CONNECT_MILLIS = 1000;
+    private static final int CLOSE_MILLIS = 500;
 
     /** After a cut, TCP backs off for as long again. A fresh connection notices the network's return much sooner. */
     private static final int UNACKNOWLEDGED_MILLIS = 3000;
@@ -38,11 +42,13 @@ public final class Sockets {
     private final EventLoop loop;
     private final InetSocketAddress bound;
     private final @Nullable Tls tls;
+    private final ChannelGroup open;
 
     Sockets(EventLoop loop, InetSocketAddress bound, @Nullable Tls tls) {
         this.tls = tls;
         this.loop = loop;
         this.bound = bound;
+        this.open = new DefaultChannelGroup(loop, /* stayClosed= */ true);
     }
 
     /** A loop that these sockets can run on. */
@@ -67,6 +73,14 @@ public final class Sockets {
                             + listening.cause().getMessage(),
                     listening.cause());
         }
+        open.add(listening.channel());
+    }
+
+    /** Closes the port and all connections, and any that are opened later. Blocks. */
+    void close() {
+        open.close().awaitUninterruptibly(CLOSE_MILLIS);
+        // The JDK's selector keeps a closed socket's port until the loop's next turn.
+        loop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_MILLIS);
     }
 
     /** Completes on the loop, and never within this call. */
@@ -117,6 +131,7 @@ public final class Sockets {
                     channel.pipeline().addLast(secure.apply(tls));
                 }
                 channel.pipeline().addLast(handler.get());
+                open.add(channel);
             }
         };
     }

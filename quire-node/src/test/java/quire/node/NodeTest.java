@@ -1,0 +1,53 @@
+package quire.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quire.model.Address;
+
+class NodeTest {
+    private static final String HOST = "127.0.0.1";
+
+    @Test
+    void aStoppedNodeHasHungUpOnItsPeersAndFreedItsPorts(@TempDir Path data) throws IOException {
+        Address address = freeAddress();
+        var absent = NodeConfig.parseControllers("1@127.0.0.1:1,2@127.0.0.1:5,3@127.0.0.1:9");
+        Node node = Node.start(new NodeConfig(4, data, address, absent, Settings.DEFAULTS));
+
+        try (var peer = new Socket(HOST, address.peerPort())) {
+            peer.setSoTimeout(30_000);
+            node.status().join();
+            node.stop();
+
+            assertThat(isFree(address)).isTrue();
+            assertThat(peer.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    /** Below the ports that the system hands out by itself. */
+    private static Address freeAddress() {
+        return IntStream.iterate(22_000 + 4 * (int) (ProcessHandle.current().pid() % 200), port -> port + 4)
+                .mapToObj(port -> new Address(HOST, port))
+                .filter(NodeTest::isFree)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static boolean isFree(Address address) {
+        for (int port = address.port(); port <= address.httpPort(); port++) {
+            try (var probe = new ServerSocket()) {
+                probe.bind(new InetSocketAddress(HOST, port));
+            } catch (IOException _) {
+                return false;
+            }
+        }
+        return true;
+    }
+}
