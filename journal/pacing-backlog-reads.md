@@ -39,6 +39,10 @@ read only 50 to 70 MB/s. There were four causes.
 **What went wrong.** Linking `posix_fadvise` loads nearly 300 classes, and at first did so just as the first crowd arrived. A node
 now does it once it holds 128 MiB.
 
+**Changed later.** One to two seconds in line broke a consumer's `fetch.max.wait.ms`, and with it any request timeout set just
+above that. A fetch now leaves the line in the last quarter of its own wait. At the usual
+500 ms, a starved crowd asks about three times as often as it did when these figures were taken.
+
 **What is left** is the first second of a node's first crowd, with a p99 of 150 ms or more where later crowds cause 20 to
 50. The fetch path's compiled code has never seen a disk read, so the JVM throws it away just then. Forbidding such
 speculation (`-XX:PerMethodTrapLimit=0`) still gave 139 ms, so that isn't all of it. [docs/storage.md](../docs/storage.md#measured)
