@@ -84,3 +84,7 @@ aftermath. Whether deleting segments would recover from such an overload sooner 
 **Found later,** by `RetentionTest` on two cores, which waited 60 s in vain for its space. A log that fell quiet just after
 taking a 40 MB spare never filled that file, so it kept the expired data in the rest. A quiet log now closes such a segment
 and cuts it to its records.
+
+**Found later,** by reading: giving the oldest spare one turn in 32 bounded nothing in time, and missed a file's end. Segments
+overshoot by up to a batch, so the end of a file's longest life is never written over. Cutting or zeroing it at each reuse
+would put work on the path that reuse is there to clear. Instead a file is deleted half an hour after it was first retired.

@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * its address and salt are new.
  *
  * <p>The newest is used first, so that the log goes round as few blocks as it can, which suits every cache beneath it.
- * Yet expired data doesn't linger: now and then the oldest has a turn, and all go once the log is quiet. The
+ * Yet expired data doesn't linger: now and then the oldest has a turn, no file is reused for more than half an hour,
+ * and all go once the log is quiet. The
  * background thread adds and deletes them, and the flusher takes them. Neither holds the lock while it waits for the
  * disk.
  */
@@ -28,7 +30,11 @@ final class SpareSegments {
     /** The log is busy until it takes longer than this to write an eighth of a segment. */
     private static final long LULL_MILLIS = 8_000;
 
-    private record Spare(String name, long length) {}
+    /** A file's longest life leaves an end that no later one writes over, so only deleting it is sure. */
+    private static final long REUSE_MILLIS = 30 * 60_000;
+
+    /** @param firstRetired the store's uptime at the end of the file's first life */
+    private record Spare(String name, long length, long firstRetired) {}
 
     private final Disk disk;
     private final DataFiles files;
@@ -37,6 +43,11 @@ final class SpareSegments {
     /** The lengths on disk of segments that have yet to fill the file that they were given, or never will. */
     private final Map<DataFile, Long> unfilled = new HashMap<>();
 
+    /** For the segments that were made from spares. */
+    private final Map<DataFile, Long> firstRetired = new HashMap<>();
+
+    private OptionalLong startMillis = OptionalLong.empty();
+    private long uptimeMillis;
     private long takes;
     private long allowedBytes;
     /** At first far enough back for the log to count as busy: a restarted node is about to catch up. */
@@ -50,7 +61,7 @@ final class SpareSegments {
         this.segmentBytes = config.segmentBytes();
         listing.forEach((name, length) -> {
             if (name.startsWith(PREFIX)) {
-                spares.add(new Spare(name, length));
+                spares.add(new Spare(name, length, 0));
             }
         });
         for (DataFile file : files.all()) {
@@ -60,17 +71,30 @@ final class SpareSegments {
 
     /** Keeps or deletes a file that no durable checkpoint names. */
     void dispose(DataFile retired) throws IOException {
-        boolean isWorthKeeping = !retired.isSorted() && !retired.isDamaged() && retired.length() >= segmentBytes / 2;
+        Spare spare = spareFrom(retired);
+        boolean isWorthKeeping = !isOverdue(spare)
+                && !retired.isSorted()
+                && !retired.isDamaged()
+                && retired.length() >= segmentBytes / 2;
         if (!isWorthKeeping || spareBytes() + retired.length() > allowedBytes) {
             disk.delete(retired.name());
             return;
         }
-        Spare spare = new Spare(PREFIX + Long.toHexString(retired.address()), retired.length());
         if (rename(retired.name(), spare.name)) {
             synchronized (this) {
                 spares.add(spare);
             }
         }
+    }
+
+    private synchronized Spare spareFrom(DataFile retired) {
+        Long since = firstRetired.remove(retired);
+        return new Spare(
+                PREFIX + Long.toHexString(retired.address()), retired.length(), since == null ? uptimeMillis : since);
+    }
+
+    private boolean isOverdue(Spare spare) {
+        return uptimeMillis - spare.firstRetired >= REUSE_MILLIS;
     }
 
     /** Makes the segment's file, from a spare if there is one. Returns the file's length. */
@@ -82,6 +106,7 @@ final class SpareSegments {
         }
         synchronized (this) {
             unfilled.put(segment, spare.length);
+            firstRetired.put(segment, spare.firstRetired);
         }
         return spare.length;
     }
@@ -104,6 +129,11 @@ final class SpareSegments {
      * @param roomBytes how much more the store may use before space is low; negative if it is
      */
     void tick(Outlook outlook, long roomBytes) throws IOException {
+        startMillis = OptionalLong.of(startMillis.orElse(outlook.nowMillis()));
+        uptimeMillis = outlook.nowMillis() - startMillis.getAsLong();
+        if (takeOverdue() instanceof Spare overdue) {
+            disk.delete(overdue.name);
+        }
         if (outlook.flushedAddress() - busyAddress >= segmentBytes / 8) {
             busyAddress = outlook.flushedAddress();
             busyUntilMillis = outlook.nowMillis() + LULL_MILLIS;
@@ -152,6 +182,12 @@ final class SpareSegments {
 
     private synchronized @Nullable Spare take() {
         return ++takes % TAKES_PER_OLDEST == 0 ? spares.pollFirst() : spares.pollLast();
+    }
+
+    private synchronized @Nullable Spare takeOverdue() {
+        Spare overdue = spares.stream().filter(this::isOverdue).findFirst().orElse(null);
+        spares.remove(overdue);
+        return overdue;
     }
 
     private synchronized long spareBytes() {

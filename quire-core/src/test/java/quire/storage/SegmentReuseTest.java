@@ -105,6 +105,27 @@ class SegmentReuseTest {
     }
 
     @Test
+    void nothingOfAnEarlierLifeOutlastsHalfAnHourOfABusyLog() throws IOException {
+        leaveSpares();
+        // As if each had ended in a large batch, which later lives don't reach.
+        for (String spare : spares()) {
+            workload.disk().write(spare, 2 * SEGMENT_BYTES, ByteBuffer.wrap(new byte[] {1}));
+        }
+
+        for (int seconds = 0; seconds < 33 * 60; seconds += 4) {
+            produce(40);
+            journal.expire(0, 1000);
+            workload.running().runFor(3800);
+            if (seconds == 20 * 60) {
+                assertThat(workload.disk().list().values()).anyMatch(length -> length > 2 * SEGMENT_BYTES);
+            }
+        }
+
+        assertThat(workload.disk().list().values()).noneMatch(length -> length > 2 * SEGMENT_BYTES);
+        workload.crashAndCheck();
+    }
+
+    @Test
     void sparesGoAsSoonAsSpaceIsShort() {
         leaveSpares();
         workload.disk().setCapacity(workload.disk().usedBytes());
