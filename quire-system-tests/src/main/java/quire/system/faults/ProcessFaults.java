@@ -1,6 +1,7 @@
 package quire.system.faults;
 
 import java.time.Duration;
+import java.util.stream.Stream;
 import quire.system.Await;
 import quire.system.NodeProcess;
 
@@ -60,16 +61,18 @@ final class ProcessFaults {
     static void straggle(Strike strike) {
         String swap = "Node " + strike.victim.id() + " swaps its replica";
         long swapsBefore = timesLogged(strike, swap);
+        Reliefs before = reliefs(strike);
         long deadline = System.nanoTime() + STRAGGLING_LIMIT.toNanos();
-        while (System.nanoTime() < deadline && timesLogged(strike, swap) == swapsBefore) {
+        while (System.nanoTime() < deadline
+                && (timesLogged(strike, swap) == swapsBefore || !reliefs(strike).include(strike.victim.id()))) {
             for (int slice = 0; slice < 3; slice++) {
                 pause(strike, () -> strike.sleepBetween(100, 140));
                 strike.sleepBetween(40, 60);
             }
         }
-        // Only so many nodes are relieved at once, so an earlier straggler may have taken this one's place.
-        if (timesLogged(strike, "Its share is now") == 0) {
-            strike.mishap(strike.victim + " was never relieved");
+        Reliefs after = reliefs(strike);
+        if (!after.areFairTo(strike.victim.id(), before, strike.cluster.nodes().size())) {
+            strike.mishap(strike.victim + " was never relieved; nodes " + after.nodes() + " were");
         }
         NodeProcess controller = strike.cluster.controllerLeader();
         controller.kill();
@@ -77,10 +80,15 @@ final class ProcessFaults {
     }
 
     private static long timesLogged(Strike strike, String text) {
-        return strike.cluster.nodes().stream()
-                .flatMap(node -> node.log().lines())
-                .filter(line -> line.contains(text))
-                .count();
+        return logLines(strike).filter(line -> line.contains(text)).count();
+    }
+
+    private static Reliefs reliefs(Strike strike) {
+        return Reliefs.in(logLines(strike));
+    }
+
+    private static Stream<String> logLines(Strike strike) {
+        return strike.cluster.nodes().stream().flatMap(node -> node.log().lines());
     }
 
     static void killAll(Strike strike) {
