@@ -37,6 +37,12 @@ public final class Sockets {
     /** After a cut, TCP backs off for as long again. A fresh connection notices the network's return much sooner. */
     private static final int UNACKNOWLEDGED_MILLIS = 3000;
 
+    /**
+     * When two nodes dial at once, each only reads one of the connections. If the other end vanishes in a cut or a power
+     * failure, nothing but a probe will ever show it, and the socket would stay open for good.
+     */
+    private static final int PROBE_SECONDS = 15;
+
     private static final WriteBufferWaterMark QUEUED_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
 
     private final EventLoop loop;
@@ -122,10 +128,13 @@ public final class Sockets {
             @Override
             protected void initChannel(Channel channel) {
                 channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
                 channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
                 channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 1 << 20));
                 if (channel instanceof EpollSocketChannel) {
                     channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+                    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);
+                    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS);
                 }
                 if (tls != null) {
                     channel.pipeline().addLast(secure.apply(tls));

@@ -10,6 +10,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +19,11 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import quire.controller.ControlMessage;
 import quire.model.Address;
 import quire.model.ByteReader;
@@ -61,6 +66,31 @@ class PeerLinksTest {
 
         restarted.sendUntil(1, one, "2/21 " + PULL);
         one.sendUntil(2, restarted, "1/10 " + PULL);
+    }
+
+    /** Losing a connection's last packets takes root, so this asks the kernel whether it would notice. */
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void theKernelProbesAConnectionThatIsOnlyRead() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Peer two = new Peer(2, 20, 5);
+        two.sendUntil(1, one, "2/20 " + PULL);
+
+        // An established socket on node 1's port, whose pending timer is the one for keepalive.
+        Pattern probed =
+                Pattern.compile(":%04X \\S+ 01 \\S+ 02:".formatted(address(1).peerPort()));
+        long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(10);
+        while (!probed.matcher(kernelsSockets()).find()) {
+            assertThat(System.nanoTime() - deadline)
+                    .as("time past the deadline")
+                    .isNegative();
+            Thread.sleep(50);
+        }
+    }
+
+    private static String kernelsSockets() throws IOException {
+        Path six = Path.of("/proc/net/tcp6");
+        return Files.readString(Path.of("/proc/net/tcp")) + (Files.exists(six) ? Files.readString(six) : "");
     }
 
     @Test
