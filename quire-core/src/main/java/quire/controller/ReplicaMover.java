@@ -18,6 +18,7 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.model.Topology;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,
@@ -60,10 +61,12 @@ final class ReplicaMover {
         return yields;
     }
 
+    /** Takes a move its next step, and returns whether that ended it. */
     private boolean conclude(JournalRow row, Draft draft, List<Yield> yields) {
         int newcomer = row.newcomer();
-        List<Integer> inSync = draft.topology().inSyncNodes(row);
-        if (mustLeave(draft.topology().node(newcomer)) && drop(newcomer, row, draft)) {
+        Topology topology = draft.topology();
+        List<Integer> inSync = topology.inSyncNodes(row);
+        if (mustLeave(topology.node(newcomer)) && drop(newcomer, row, draft)) {
             return true;
         }
         if (!inSync.contains(newcomer)) {
@@ -72,7 +75,7 @@ final class ReplicaMover {
         if (row.leader() == row.leaving()) {
             // One that takes no work would only hand the journal straight back.
             Stream.concat(Stream.of(newcomer), inSync.stream())
-                    .filter(id -> id != row.leader() && (takesWork(id, draft) || !takesWork(row.leader(), draft)))
+                    .filter(id -> id != row.leader() && (topology.takesWork(id) || !topology.takesWork(row.leader())))
                     .findFirst()
                     .ifPresent(successor -> yields.add(new Yield(row.id(), row.epoch(), successor)));
             return false;
@@ -80,10 +83,7 @@ final class ReplicaMover {
         return drop(row.leaving(), row, draft);
     }
 
-    private static boolean takesWork(int id, Draft draft) {
-        return draft.topology().node(id) instanceof NodeInfo node && node.takesWork();
-    }
-
+    /** Returns false if the journal can't do without that replica yet. */
     private boolean drop(int node, JournalRow row, Draft draft) {
         List<Member> members =
                 row.inSync().stream().filter(member -> member.node() != node).toList();

@@ -119,7 +119,7 @@ final class Strain {
     }
 
     private boolean isExcused(int id, Topology topology) {
-        return !(topology.node(id) instanceof NodeInfo node && node.takesWork())
+        return !topology.takesWork(id)
                 || detector.startedWithin(id, WARM_UP_SECONDS)
                 || topology.journals().stream().anyMatch(row -> hasPassingWork(id, row));
     }
@@ -196,10 +196,12 @@ final class Strain {
         return relief(node) == 1;
     }
 
+    /** The part of a full share that the node is to lead. */
     double leadShare(int node) {
         return STEPS.get(Math.max(0, relief(node))).leads();
     }
 
+    /** Likewise, of replicas. */
     double holdShare(int node) {
         return STEPS.get(Math.max(0, relief(node))).holds();
     }
