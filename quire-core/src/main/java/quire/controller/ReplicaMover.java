@@ -18,7 +18,6 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
-import quire.model.Topology;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,

@@ -11,7 +11,6 @@ import quire.controller.ControlMessage.Ping;
 import quire.controller.NodeReport.Commits;
 import quire.controller.NodeReport.Delay;
 import quire.model.JournalRow;
-import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
