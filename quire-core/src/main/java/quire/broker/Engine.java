@@ -31,6 +31,7 @@ public final class Engine implements Broker {
     private final AdminCalls admin;
     private final ProducerIds producerIds;
     private final Heartbeat heartbeat;
+    private final Comeback comeback;
     private final Suspicions suspicions = new Suspicions();
     private Topology topology = Topology.EMPTY;
     private volatile Standing standing = Standing.STARTING;
@@ -44,6 +45,7 @@ public final class Engine implements Broker {
         this.producerIds = new ProducerIds(node, admin);
         this.heartbeat = new Heartbeat(node, journals);
         this.feed = new MetadataFeed(node, journals, this::onMetadata);
+        this.comeback = new Comeback(nodeId(), () -> store.stats().logBytes());
         store.listen(journals);
     }
 
@@ -143,6 +145,7 @@ public final class Engine implements Broker {
         journals.all().forEach(HostedJournal::tick);
         node.store().tick(host.elapsedNanos() / 1_000_000);
         node.telemetry().tick(host.elapsedNanos());
+        comeback.tick(topology, feed.isRegistered());
         reviewStanding();
         reviewSpace();
         node.turn().endSoon();
@@ -206,7 +209,7 @@ public final class Engine implements Broker {
         Telemetry telemetry = node.telemetry();
         return new BrokerStatus(
                 standing,
-                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas),
+                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas, comeback.isUnderWay(topology)),
                 space,
                 replicas,
                 telemetry.counters(),

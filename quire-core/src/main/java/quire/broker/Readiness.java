@@ -7,13 +7,14 @@ import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.BrokerStatus.Role;
 import quire.model.NodeInfo;
 
-/** Says in words why a node isn't in sync on all its journals. */
+/** Says in words why a node isn't in sync on all its journals, or hasn't finished starting. */
 final class Readiness {
     private static final int JOURNALS_NAMED = 5;
 
     private Readiness() {}
 
-    static List<String> reasonsAgainst(Standing standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas) {
+    static List<String> reasonsAgainst(
+            Standing standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean isComingBack) {
         List<String> reasons = new ArrayList<>();
         switch (standing) {
             case STARTING -> reasons.add("waiting for the controller to register this node");
@@ -41,6 +42,9 @@ final class Readiness {
         // Damage that nobody can mend would keep all of a journal's nodes unready for good.
         if (replicas.stream().anyMatch(replica -> replica.damage() == BrokerStatus.Damage.BEING_MENDED)) {
             reasons.add("mending damaged data from other replicas");
+        }
+        if (isComingBack && reasons.isEmpty()) {
+            reasons.add("in sync, and taking back its journals");
         }
         return reasons;
     }

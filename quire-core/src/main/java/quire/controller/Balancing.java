@@ -29,6 +29,7 @@ final class Balancing {
     void report(int node, NodeReport report) {
         weights.report(node, report.loads());
         strain.report(node, report);
+        homecoming.report(node, report);
         replicas.report(node, report);
         mover.report(node, report);
     }

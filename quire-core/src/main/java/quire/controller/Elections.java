@@ -134,7 +134,7 @@ final class Elections {
     private int best(JournalRow row, List<NodeInfo> candidates, Draft draft) {
         Comparator<NodeInfo> preference = Comparator.comparing((NodeInfo node) -> !detector.isResponsive(node))
                 .thenComparing(node -> !node.takesWork())
-                .thenComparing(detector::isCold)
+                .thenComparing(node -> detector.isCold(node) || draft.topology().isCatchingUp(node.id()))
                 .thenComparingDouble(node -> balancing.burdenWith(row, node.id(), draft.topology()))
                 // Of equals, the one that will have fewer chances at the same leader's other journals.
                 .thenComparingLong(node -> draft.topology().journals().stream()

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.ControlMessage.Yield;
@@ -17,7 +18,6 @@ import quire.model.Topology;
  */
 final class Homecoming {
     private static final Logger LOG = LoggerFactory.getLogger(Homecoming.class);
-    private static final int ARRIVALS_PER_SECOND = 2;
 
     /** A journal whose home can't lead it for this long settles where it is. */
     private static final int PATIENCE_SECONDS = 300;
@@ -28,11 +28,16 @@ final class Homecoming {
     private final FailureDetector detector;
     private final JournalWeights weights;
     private final Int2IntOpenHashMap secondsAway = new Int2IntOpenHashMap();
+    private final Arrivals arrivals = new Arrivals();
     private int calmSeconds = AFTERMATH_SECONDS;
 
     Homecoming(FailureDetector detector, JournalWeights weights) {
         this.detector = detector;
         this.weights = weights;
+    }
+
+    void report(int node, NodeReport report) {
+        arrivals.report(node, report.commits());
     }
 
     /** Whether no journal has lately been driven from its home. Until then, what looks uneven will mend by itself. */
@@ -44,7 +49,7 @@ final class Homecoming {
     void review(Draft draft) {
         calmSeconds = Math.min(calmSeconds + 1, AFTERMATH_SECONDS);
         for (JournalRow row : draft.journals()) {
-            if (!isAway(row) || canGoHome(row, draft.topology())) {
+            if (!row.isAway() || canGoHome(row, draft.topology())) {
                 secondsAway.remove(row.id());
             } else if (secondsAway.addTo(row.id(), 1) < PATIENCE_SECONDS) {
                 calmSeconds = 0;
@@ -63,21 +68,18 @@ final class Homecoming {
     /** A second's handovers. The lightest go first, to warm up a new process before the heavy ones reach it. */
     List<Yield> handovers(Topology topology) {
         List<JournalRow> ready = topology.journals().stream()
-                .filter(row -> row.hasLeader() && isAway(row) && canGoHome(row, topology))
+                .filter(row -> row.hasLeader() && row.isAway() && canGoHome(row, topology))
                 .sorted(Comparator.comparingDouble(weights::of))
                 .toList();
-        Int2IntOpenHashMap arrivals = new Int2IntOpenHashMap();
+        Int2IntOpenHashMap room =
+                arrivals.admit(ready.stream().map(JournalRow::home).collect(Collectors.toSet()), topology);
         List<Yield> yields = new ArrayList<>();
         for (JournalRow row : ready) {
-            if (arrivals.addTo(row.home(), 1) < ARRIVALS_PER_SECOND) {
+            if (room.addTo(row.home(), -1) > 0) {
                 yields.add(new Yield(row.id(), row.epoch(), row.home()));
             }
         }
         return yields;
-    }
-
-    private static boolean isAway(JournalRow row) {
-        return row.leader() != row.home() && row.leaving() != row.home();
     }
 
     private boolean canGoHome(JournalRow row, Topology topology) {

@@ -38,6 +38,11 @@ public record JournalRow(
         return replicas.getFirst();
     }
 
+    /** Whether its home doesn't lead it, but is meant to. */
+    public boolean isAway() {
+        return leader != home() && leaving != home();
+    }
+
     public boolean isLedBy(Member member) {
         return leader == member.node() && inSync.contains(member);
     }

@@ -63,6 +63,14 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
                 : "an operator: nodes " + members + " all lost data from their disks; see `quire journal accept-loss`";
     }
 
+    /** Whether a journal goes on without the node. Replicas on the move don't count: that can take hours, a few at a time. */
+    public boolean isCatchingUp(int node) {
+        return journals.stream()
+                .filter(row -> row.hasLeader() && row.leaving() == JournalRow.NOBODY)
+                .anyMatch(row ->
+                        row.replicas().contains(node) && !inSyncNodes(row).contains(node));
+    }
+
     /** The nodes that are truly in sync now, leaving out members that have stopped but can't be removed yet. */
     public List<Integer> inSyncNodes(JournalRow row) {
         return row.inSync().stream().filter(this::isRunning).map(Member::node).toList();
