@@ -19,6 +19,7 @@ final class CatchUp {
     private final RangePuller puller;
     private final boolean firstRound;
     private @Nullable JournalState target;
+    private boolean hasBegun;
     private int ticksUntilAsking;
     private int fruitlessTicks;
 
@@ -28,6 +29,11 @@ final class CatchUp {
         this.node = node;
         this.puller = new RangePuller(journal, node);
         this.firstRound = firstRound;
+    }
+
+    /** False while it waits for its turn. */
+    boolean hasBegun() {
+        return hasBegun;
     }
 
     void onState(State state) {
@@ -69,9 +75,16 @@ final class CatchUp {
                         && node.catchUpBudget().hasBytes())) {
             return;
         }
-        if (target != null) {
+        hasBegun = true;
+        if (target == null) {
+            askForState();
+        } else if (journal.peers().isShortOfCopies() || !node.catchUpBudget().isGivingWay()) {
             puller.pull(() -> node.catchUpBudget().grantReplies(journal.id(), throttled));
-        } else if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
+        }
+    }
+
+    private void askForState() {
+        if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
             ticksUntilAsking = PATIENCE_TICKS;
             node.send(
                     journal.row().leader(),

@@ -14,11 +14,19 @@ final class CatchUpBudget {
     /** A journal's writes are pipelined, so a copy that waits out a round trip for each reply can't outrun them. */
     private static final int MOST_REPLIES = 8;
 
+    /** With this many replies' worth of log unflushed, the commits that wait for this node are feeling the copies. */
+    private static final int BUSY_DISK_REPLIES = 4;
+
+    /** All the delay that a busy disk may add to one spell of catching up. Journals are short of a copy meanwhile. */
+    static final int COURTESY_TICKS = 10 * Ticks.PER_SECOND;
+
     private final long bytesPerTick;
     private final int replyBytes;
     private final Map<Integer, Integer> repliesByJournal = new HashMap<>();
     private final Set<Integer> copying = new HashSet<>();
     private long bytes;
+    private int courtesyTicks = COURTESY_TICKS;
+    private boolean givingWay;
 
     CatchUpBudget(long bytesPerSecond, int replyBytes) {
         this.replyBytes = replyBytes;
@@ -38,7 +46,9 @@ final class CatchUpBudget {
         repliesByJournal.remove(journal);
         long left = AT_ONCE * MOST_REPLIES
                 - repliesByJournal.values().stream().mapToInt(Integer::intValue).sum();
-        int replies = Math.clamp(throttled ? Math.min(left, bytesPerTick / replyBytes) : left, 1, MOST_REPLIES);
+        // Live entries queue behind a burst of copies, so those that take turns share one tick's bytes between them.
+        long share = bytesPerTick / replyBytes / Math.max(1, copying.size());
+        int replies = Math.clamp(throttled ? Math.min(left, share) : left, 1, MOST_REPLIES);
         repliesByJournal.put(journal, replies);
         return replies;
     }
@@ -56,7 +66,19 @@ final class CatchUpBudget {
         bytes -= spent;
     }
 
-    void tick() {
+    /** Whether copies should wait for the disk, unless a journal can't commit without them. */
+    boolean isGivingWay() {
+        return givingWay;
+    }
+
+    void tick(long unflushedBytes) {
+        boolean catchingUp = !copying.isEmpty() || !repliesByJournal.isEmpty();
+        givingWay = catchingUp && courtesyTicks > 0 && unflushedBytes > (long) BUSY_DISK_REPLIES * replyBytes;
+        if (givingWay) {
+            courtesyTicks--;
+        } else if (!catchingUp) {
+            courtesyTicks = Math.min(courtesyTicks + 1, COURTESY_TICKS);
+        }
         bytes = Math.min(bytesPerTick, bytes + bytesPerTick);
     }
 }

@@ -139,7 +139,7 @@ public final class Engine implements Broker {
         feed.tick();
         admin.tick();
         producerIds.tick();
-        node.catchUpBudget().tick();
+        node.catchUpBudget().tick(node.store().unflushedBytes());
         node.backlogReads().tick();
         node.window().tick();
         journals.all().forEach(HostedJournal::tick);

@@ -51,7 +51,7 @@ final class Following {
     }
 
     void receive(CopyMessage message) {
-        if (message instanceof CopyMessage.State later && isLeftOutFull()) {
+        if (message instanceof CopyMessage.State later && missesTrims()) {
             journal.replica().trimEarly(JournalState.decode(later.encoded()));
             roomSearch.answered(later.encoded().length);
             return;
@@ -84,14 +84,22 @@ final class Following {
         return node.isDiskFull() && !journal.row().inSync().contains(node.self());
     }
 
+    /**
+     * Journals share the log's segments, so the expired data of those that wait for their turn to copy would keep any
+     * from being reused, just when the node writes most.
+     */
+    private boolean missesTrims() {
+        return isLeftOutFull() || (catchUp != null && !catchUp.hasBegun());
+    }
+
     private void lookForRoom() {
-        if (roomSearch.tick(isLeftOutFull())) {
+        if (roomSearch.tick(missesTrims())) {
             node.send(
                     journal.row().leader(),
                     new CopyMessage.WantState(journal.id(), journal.row().lossEpoch()));
         }
         // Copies that await an install never expire, and may be what fills the disk.
-        if (roomSearch.hasLasted()) {
+        if (isLeftOutFull() && roomSearch.hasLasted()) {
             end();
         }
     }

@@ -3,9 +3,10 @@ package quire.broker;
 import quire.model.Ticks;
 
 /**
- * Times the questions of a follower that is left out for its full disk. It is sent no entries, and so none of the trims
- * that would make room, so it asks for the leader's state instead. A state with many producers is megabytes that the
- * leader's engine must encode, and a disk may stay full for days, so the larger the answer, the later the next question.
+ * Times the questions of a follower that is left out for its full disk, or waits for its turn to catch up. It is sent
+ * no entries, and so none of the trims that would make room, so it asks for the leader's state instead. A state with
+ * many producers is megabytes that the leader's engine must encode, and a disk may stay full for days, so the larger the
+ * answer, the later the next question.
  */
 final class RoomSearch {
     private static final int BYTES_PER_TICK = (16 << 10) / Ticks.PER_SECOND;
@@ -14,20 +15,20 @@ final class RoomSearch {
     private static final int PATIENCE_TICKS = 10 * Ticks.PER_SECOND;
 
     private int gapTicks = SHORTEST_GAP_TICKS;
-    private long fullTicks;
+    private long searchTicks;
     private long askedAtTick;
 
     /** Returns whether to ask now. */
-    boolean tick(boolean leftOutFull) {
-        if (!leftOutFull) {
-            fullTicks = 0;
+    boolean tick(boolean missesTrims) {
+        if (!missesTrims) {
+            searchTicks = 0;
             askedAtTick = Ticks.PER_SECOND - gapTicks;
             return false;
         }
-        if (++fullTicks - askedAtTick < gapTicks) {
+        if (++searchTicks - askedAtTick < gapTicks) {
             return false;
         }
-        askedAtTick = fullTicks;
+        askedAtTick = searchTicks;
         return true;
     }
 
@@ -37,6 +38,6 @@ final class RoomSearch {
 
     /** Whether the follower has been left out for so long that waiting is unlikely to free its disk. */
     boolean hasLasted() {
-        return fullTicks > PATIENCE_TICKS;
+        return searchTicks > PATIENCE_TICKS;
     }
 }

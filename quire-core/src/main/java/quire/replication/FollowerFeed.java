@@ -32,6 +32,13 @@ final class FollowerFeed {
     private final Network network;
     private final ArrayDeque<Sent> unflushed = new ArrayDeque<>();
     private int unflushedBytes;
+
+    /**
+     * The limit on unflushed bytes while it sends what is already committed. It opens as the follower answers, or a
+     * returning node would have each leader's engine copy out megabytes for all its journals in a single turn.
+     */
+    private int backlogWindowBytes = MAX_APPEND_BYTES;
+
     private long nextPosition = UNKNOWN;
     private long sentRound;
     private long knownCommittedEnd;
@@ -83,7 +90,9 @@ final class FollowerFeed {
         progress.silentTicks = 0;
         knownCommittedEnd = Math.max(knownCommittedEnd, ack.committedEnd());
         while (!unflushed.isEmpty() && unflushed.getFirst().end() <= ack.flushedEnd()) {
-            unflushedBytes -= unflushed.removeFirst().bytes();
+            int bytes = unflushed.removeFirst().bytes();
+            unflushedBytes -= bytes;
+            backlogWindowBytes = Math.min(backlogWindowBytes + bytes / 4, MAX_UNFLUSHED_BYTES);
         }
     }
 
@@ -97,7 +106,7 @@ final class FollowerFeed {
         if (!isStreaming()) {
             return;
         }
-        while (nextPosition < log.end() && unflushedBytes < MAX_UNFLUSHED_BYTES && takesEntries) {
+        while (nextPosition < log.end() && hasRoom() && takesEntries) {
             List<Entry> entries = new ArrayList<>(2);
             int bytes = 0;
             for (long position = nextPosition; position < log.end() && bytes < MAX_APPEND_BYTES; position++) {
@@ -111,6 +120,10 @@ final class FollowerFeed {
         if (sentRound < round) {
             sendAppend(List.of(), round);
         }
+    }
+
+    private boolean hasRoom() {
+        return unflushedBytes < (nextPosition < log.committedEnd() ? backlogWindowBytes : MAX_UNFLUSHED_BYTES);
     }
 
     /** Makes up for lost messages, and tells of the last commit. Sends nothing once the follower has everything. */

@@ -236,8 +236,13 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public long unflushedBytes() {
+        return log.endAddress() - log.flushedAddress();
+    }
+
+    @Override
     public boolean isBacklogged() {
-        return log.endAddress() - log.flushedAddress() > parts.config().cacheBytes() / 4
+        return unflushedBytes() > parts.config().cacheBytes() / 4
                 || checkpointer.replayWork()
                         > (long) MAX_CHECKPOINTS_BEHIND
                                 * Math.max(parts.config().checkpointBytes(), 64 << 10);

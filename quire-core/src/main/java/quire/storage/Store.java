@@ -33,6 +33,9 @@ public interface Store {
     /** Whether the disk is so far behind that nothing more should be appended for now. Appends still work. */
     boolean isBacklogged();
 
+    /** What has been appended but is not yet known to be on the disk. */
+    long unflushedBytes();
+
     Space space();
 
     /** Any thread may call it. */

@@ -72,6 +72,13 @@ public final class SimulatedNode {
                 .orElseThrow();
     }
 
+    public long startOffsetOf(SimulatedPartition partition) {
+        return requireNonNull(process)
+                .store
+                .replica(partition.journal())
+                .startOffset(partition.id());
+    }
+
     public long journalsLed() {
         return cluster.topology().journals().stream()
                 .filter(row -> row.leader() == id)

@@ -92,6 +92,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public long unflushedBytes() {
+        return store.unflushedBytes();
+    }
+
+    @Override
     public boolean isBacklogged() {
         return store.isBacklogged();
     }
