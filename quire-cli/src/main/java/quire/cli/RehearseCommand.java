@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
+import quire.kafka.warmup.WarmUp;
 import quire.model.Address;
 import quire.model.Entry;
 import quire.model.Payload;
@@ -67,6 +68,7 @@ final class RehearseCommand implements Callable<Integer> {
         try (var stoppers = Executors.newCachedThreadPool()) {
             nodes.forEach(node -> stoppers.execute(node::stop));
         }
+        WarmUp.run();
         recover(layout.data(1));
         FileDisk.prepareForBacklogs();
         return played ? 0 : CommandFailure.FAILED;

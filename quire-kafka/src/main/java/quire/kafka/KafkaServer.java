@@ -87,6 +87,11 @@ public final class KafkaServer implements AutoCloseable {
         return _ -> new Visitor.Trusted(routes, new ConnectionAllowance(accounts));
     }
 
+    /** The system chooses one if the settings give 0. */
+    public int port() {
+        return port.number();
+    }
+
     public Accounts accounts() {
         return accounts;
     }

@@ -77,6 +77,7 @@ public final class Node implements NodeView {
     public static Node start(NodeConfig config) throws IOException {
         Node node = new Node(config);
         LOG.info("Node {} is listening on {}, with its data in {}", config.id(), config.address(), config.data());
+        WarmUpCue.watch(() -> node.storage().logBytes(), () -> node.clients().requests());
         return node;
     }
 

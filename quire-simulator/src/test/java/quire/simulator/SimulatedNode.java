@@ -73,10 +73,7 @@ public final class SimulatedNode {
     }
 
     public long startOffsetOf(SimulatedPartition partition) {
-        return requireNonNull(process)
-                .store
-                .replica(partition.journal())
-                .startOffset(partition.id());
+        return requireNonNull(process).store.replica(partition.journal()).startOffset(partition.id());
     }
 
     public long journalsLed() {

@@ -14,6 +14,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,10 @@ public final class ClientPort {
                     bound.cause());
         }
         listener = bound.channel();
+    }
+
+    public int number() {
+        return ((InetSocketAddress) Objects.requireNonNull(listener).localAddress()).getPort();
     }
 
     private void accept(SocketChannel channel, Visitor.Reception reception) {

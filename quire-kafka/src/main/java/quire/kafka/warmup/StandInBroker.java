@@ -1,0 +1,114 @@
+package quire.kafka.warmup;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import quire.broker.AppendResult;
+import quire.broker.Broker;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.broker.Standing;
+import quire.model.Address;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+
+/** A cluster of one node, one journal and one topic, which commits a write at once on the caller's thread. */
+final class StandInBroker implements Broker {
+    private static final int PARTITIONS = 32;
+    private static final Member SELF = new Member(1, 1, 1);
+
+    private final Topic topic = new Topic("warm.up", 1, 1, 0, new int[PARTITIONS], Map.of());
+    private final StandInJournal journal = new StandInJournal();
+    private final ClusterState cluster = new ClusterState();
+    private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+
+    StandInBroker() {
+        var node = new NodeInfo(SELF, new Address("localhost", 1), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
+        var row = new JournalRow(
+                0, 1, journal.epoch(), SELF.node(), List.of(SELF.node()), List.of(SELF), JournalRow.NOBODY, 0);
+        List<Change> founding = List.of(
+                new Change.Founded(1),
+                new Change.PutNode(node),
+                new Change.PutJournal(row),
+                new Change.PutTopic(topic));
+        cluster.apply(new ChangeSet(1, founding), ClusterState.Observer.NONE);
+    }
+
+    Topic topic() {
+        return topic;
+    }
+
+    /** Empties the topic. */
+    void clear() {
+        journal.clear();
+    }
+
+    @Override
+    public void append(Topic to, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
+        long baseOffset = journal.append(to.partitionId(partition), batch);
+        listeners.forEach(listener -> listener.committed(to.partitionId(partition)));
+        done.accept(new AppendResult(Outcome.OK, baseOffset, 0));
+    }
+
+    @Override
+    public LedJournal led(int id) {
+        return journal;
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Override
+    public int nodeId() {
+        return SELF.node();
+    }
+
+    @Override
+    public int controllerId() {
+        return SELF.node();
+    }
+
+    @Override
+    public Standing standing() {
+        return Standing.SERVING;
+    }
+
+    @Override
+    public ClusterState cluster() {
+        return cluster;
+    }
+
+    @Override
+    public Map<Integer, CompletableFuture<Void>> suspects() {
+        return Map.of();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> sync() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> newProducerId() {
+        return CompletableFuture.completedFuture(OptionalLong.empty());
+    }
+
+    @Override
+    public CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis) {
+        AdminResult refusal = AdminResult.refused(AdminResult.Code.INVALID, "this port is only for warming up");
+        return CompletableFuture.completedFuture(
+                commands.stream().map(_ -> refusal).toList());
+    }
+}

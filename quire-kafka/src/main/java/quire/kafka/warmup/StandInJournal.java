@@ -1,0 +1,89 @@
+package quire.kafka.warmup;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.model.Batches;
+import quire.model.CommittedBatch;
+import quire.model.Topic;
+import quire.storage.BatchInfo;
+
+/** Keeps only each partition's latest batch, which is all that a consumer who keeps up asks for. */
+final class StandInJournal implements LedJournal {
+    private final Map<Long, byte[]> latest = new ConcurrentHashMap<>();
+
+    /** Returns the batch's base offset. */
+    long append(long partitionId, byte[] batch) {
+        long baseOffset = nextOffset(partitionId);
+        Batches.stamp(batch, baseOffset, epoch());
+        latest.put(partitionId, batch);
+        return baseOffset;
+    }
+
+    void clear() {
+        latest.clear();
+    }
+
+    @Override
+    public int epoch() {
+        return 1;
+    }
+
+    @Override
+    public long startOffset(long partitionId) {
+        return latest.get(partitionId) instanceof byte[] batch ? Batches.baseOffset(batch) : 0;
+    }
+
+    @Override
+    public long nextOffset(long partitionId) {
+        return latest.get(partitionId) instanceof byte[] batch
+                ? Batches.baseOffset(batch) + Batches.recordCount(batch)
+                : 0;
+    }
+
+    @Override
+    public long retainedBytes(long partitionId) {
+        return latest.get(partitionId) instanceof byte[] batch ? batch.length : 0;
+    }
+
+    @Override
+    public @Nullable ByteBuffer readFresh(
+            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        return latest.get(partitionId) instanceof byte[] batch
+                ? allocator.apply(batch.length).put(batch).flip()
+                : null;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> confirm() {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
+    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public boolean isReadUrgent(long partitionId, long offset) {
+        return false;
+    }
+
+    @Override
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
+            Topic topic, int partition, long offset, long timestamp) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
+        return CompletableFuture.completedFuture(Outcome.UNAVAILABLE);
+    }
+}
