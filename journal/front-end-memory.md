@@ -29,12 +29,16 @@ parsed and answered on another thread. This was seen in review, not in a run.
 Every message was verified and no node ran out of memory. The flood's figure misses the 100 ms that we want, and this run
 can't say how much of that is the front end, the shared disk or the generator.
 
-## What outlived its request
+## What its request's charge didn't cover
 
-Reading the code turned up two things that were kept after their request's memory had been given back. Neither was seen
-in a run.
+All were found by reading the code. The runs are on three nodes with 1 GiB of heap and four event loops each.
 
-- A fetch session allows 400 bytes for each cursor, but a cursor keeps its topic's name, and the protocol lets that be
-  32 KB. A session that names something longer than any topic is now declined, like one that doesn't fit.
-- `RefusedBatches` dropped old refusals only when the same connection wrote again, so a silent client could leave
-  10,000 of them, with such names, until its idle timeout. An alarm now sweeps them, and long names aren't kept.
+- **Huge fetches.** One that doesn't fit the sessions' allowance is served anyway, and nothing bounded how many did so
+  at once. That showed only when they had to wait. 32 connections that each named 500,000 unknown partitions did no harm
+  while the controller answered; with the other two nodes paused, 16 ran the node out of heap. The overdraft now stops
+  at the size of the allowance (`CursorAllowance`), and the node survived 16 and 64 such connections. We didn't charge
+  them to the requests' memory instead, since producers would have waited for it.
+- **Long names.** A cursor is allowed 400 bytes, but keeps its topic's name, which the protocol lets be 32 KB. A fetch
+  that names something longer than any topic now closes its connection.
+- **Old refusals.** `RefusedBatches` dropped them only when the same connection wrote again, so a silent client could
+  leave 10,000 until its idle timeout. An alarm now sweeps them.

@@ -206,16 +206,35 @@ class FetchTest {
     }
 
     @Test
-    void aSessionKeepsNoNameThatIsTooLongForATopic() {
+    void aNameThatIsTooLongForATopicClosesTheConnectionRatherThanBeKept() {
         var request = fetch(topic, 0).setSessionEpoch(0);
         request.topics().getFirst().setTopic("shop." + "x".repeat(30_000));
 
         consumer.send(request, 12);
-        var response = reply();
 
-        assertThat(firstError(response)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
-        assertThat(response.sessionId()).isZero();
-        assertThat(openSession(1)).isNotZero();
+        assertThat(consumer.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void whileAHugeFetchWaitsAnotherIsTurnedAwayButSmallOnesAreServed() {
+        var confirmation = new CompletableFuture<Boolean>();
+        node.broker.confirmed = confirmation;
+        long[] offsets = new long[30_000];
+        offsets[0] = 5;
+        consumer.send(fetch(topic, offsets));
+        await("the offset is being checked", () -> confirmation.getNumberOfDependents() > 0);
+
+        try (var huge = new RawClient(node.port);
+                var small = new RawClient(node.port)) {
+            huge.send(fetch(topic, new long[20_000]));
+            assertThat(huge.isClosedByServer()).isTrue();
+            assertThat(partitions(small.call(fetch(topic, new long[500]).setMaxWaitMs(0), FetchResponseData.class)))
+                    .hasSize(500);
+        }
+
+        confirmation.complete(true);
+        assertThat(firstError(reply())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+        assertThat(openSession(5000)).isNotZero();
     }
 
     @Test

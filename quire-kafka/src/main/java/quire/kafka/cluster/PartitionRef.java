@@ -20,8 +20,8 @@ public record PartitionRef(String name, Uuid topicId, int index) {
     }
 
     /** Requests can carry names of 32 KB. No topic has one, and nothing that outlives its request may keep one. */
-    public boolean hasOverlongName() {
-        return name.length() > LONGEST_TOPIC_NAME;
+    public static boolean isOverlong(String topicName) {
+        return topicName.length() > LONGEST_TOPIC_NAME;
     }
 
     public boolean hasTopicOf(PartitionRef other) {

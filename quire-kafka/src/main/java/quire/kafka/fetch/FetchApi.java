@@ -1,7 +1,6 @@
 package quire.kafka.fetch;
 
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -13,19 +12,17 @@ import quire.model.Topic;
 /** Serves Fetch, and passes the engine's news to the loops whose clients wait for it. */
 public final class FetchApi implements Broker.Listener {
     private static final int MAX_FRAME_BYTES = 8 << 20;
-    /** With its name, its watch and their table entries. */
-    private static final int CURSOR_BYTES = 400;
 
     private final Directory directory;
     private final List<Loop> loops;
     private final List<Watches> watches;
-    private final AtomicLong spareCursors;
+    private final CursorAllowance allowance;
 
     public FetchApi(Directory directory, List<Loop> loops, long sessionMemoryBytes) {
         this.directory = directory;
         this.loops = loops;
         watches = loops.stream().map(Watches::new).toList();
-        spareCursors = new AtomicLong(sessionMemoryBytes / CURSOR_BYTES);
+        allowance = new CursorAllowance(sessionMemoryBytes);
     }
 
     /** A connection's fetches share a session, so they take turns. */
@@ -34,8 +31,7 @@ public final class FetchApi implements Broker.Listener {
                 ApiKeys.FETCH,
                 MAX_FRAME_BYTES,
                 1,
-                (loop, caller) ->
-                        new Session(directory.seenBy(caller), watches.get(loops.indexOf(loop)), spareCursors));
+                (loop, caller) -> new Session(directory.seenBy(caller), watches.get(loops.indexOf(loop)), allowance));
     }
 
     public long parkedFetches() {

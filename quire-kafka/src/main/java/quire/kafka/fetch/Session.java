@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -28,10 +28,12 @@ import quire.kafka.net.Exchange;
 final class Session implements Endpoint {
     /** Every connection may keep this many cursors. More come from an allowance that the node's connections share. */
     private static final int FREE_CURSORS = 16;
+    /** A full fetch that adds more cursors than this asks the allowance before it makes them. */
+    private static final int LARGE_GROWTH = 1000;
 
     final Directory directory;
     final Watches watches;
-    private final AtomicLong spareCursors;
+    private final CursorAllowance allowance;
     private final LeadershipAudit audit = new LeadershipAudit();
     private Map<PartitionRef, Cursor> cursors = new HashMap<>(2);
     /** The cursors that may have something to report, longest waiting first. */
@@ -41,18 +43,19 @@ final class Session implements Endpoint {
     private int expectedEpoch;
     private int generation;
     private int borrowedCursors;
-    private boolean hasOverlongName;
+
     private @Nullable Poll poll;
 
-    Session(Directory directory, Watches watches, AtomicLong spareCursors) {
+    Session(Directory directory, Watches watches, CursorAllowance allowance) {
         this.directory = directory;
         this.watches = watches;
-        this.spareCursors = spareCursors;
+        this.allowance = allowance;
     }
 
     @Override
     public void serve(Exchange exchange, ByteBuffer body) {
         FetchRequestData request = Codec.parse(new FetchRequestData(), body, exchange.version());
+        int listed = checkAndCountPartitions(request);
         exchange.releaseRequest();
         int epoch = request.sessionEpoch();
         boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
@@ -61,13 +64,16 @@ final class Session implements Endpoint {
             exchange.reply(new FetchResponseData().setErrorCode(refusal.code()));
             return;
         }
-        if (full) {
-            restart(request);
-        } else {
+        if (!full) {
             update(request);
+        } else if (!tryRestart(request, listed - cursors.size())) {
+            // Old versions have no error for a whole fetch, and every client waits a little before it reconnects.
+            exchange.finishWithoutReply();
+            exchange.dismissClient();
+            return;
         }
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
-        boolean affordable = settleBorrowing() && !hasOverlongName;
+        boolean affordable = settleBorrowing();
         if (!affordable && !full) {
             clear();
             exchange.reply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
@@ -81,11 +87,36 @@ final class Session implements Endpoint {
         audit.runIfDue(directory.broker(), cursors.values(), exchange.loop());
     }
 
+    private static int checkAndCountPartitions(FetchRequestData request) {
+        int count = 0;
+        for (var topic : request.topics()) {
+            if (PartitionRef.isOverlong(topic.topic())) {
+                throw new InvalidRequestException(
+                        "no topic's name has " + topic.topic().length() + " characters");
+            }
+            count += topic.partitions().size();
+        }
+        return count;
+    }
+
     private Errors checkContinuation(FetchRequestData request) {
         if (id == FetchMetadata.INVALID_SESSION_ID || request.sessionId() != id) {
             return Errors.FETCH_SESSION_ID_NOT_FOUND;
         }
         return request.sessionEpoch() == expectedEpoch ? Errors.NONE : Errors.INVALID_FETCH_SESSION_EPOCH;
+    }
+
+    /** Returns false if other fetches have left no memory for so many more cursors, even briefly. */
+    private boolean tryRestart(FetchRequestData request, int growth) {
+        if (growth <= LARGE_GROWTH) {
+            restart(request);
+        } else if (allowance.tryOverdraw(growth)) {
+            restart(request);
+            allowance.giveBack(growth); // What is really kept is borrowed next.
+        } else {
+            return false;
+        }
+        return true;
     }
 
     private void restart(FetchRequestData request) {
@@ -122,7 +153,6 @@ final class Session implements Endpoint {
                 if (cursor == null) {
                     cursor = new Cursor(this, partition);
                     cursors.put(partition, cursor);
-                    hasOverlongName |= partition.hasOverlongName();
                 }
                 cursor.offset = wanted.fetchOffset();
                 cursor.maxBytes = Math.max(0, wanted.partitionMaxBytes());
@@ -143,7 +173,10 @@ final class Session implements Endpoint {
     private boolean settleBorrowing() {
         int more = Math.max(0, cursors.size() - FREE_CURSORS) - borrowedCursors;
         borrowedCursors += more;
-        return more == 0 || spareCursors.addAndGet(-more) >= 0 || more < 0;
+        if (more < 0) {
+            allowance.giveBack(-more);
+        }
+        return more <= 0 || allowance.borrow(more);
     }
 
     void enqueue(Cursor cursor) {
@@ -198,7 +231,7 @@ final class Session implements Endpoint {
         cursors.values().forEach(this::retire);
         cursors = new HashMap<>(2);
         queue = new ArrayDeque<>(2);
-        hasOverlongName = false;
+
         id = FetchMetadata.INVALID_SESSION_ID;
         settleBorrowing();
     }

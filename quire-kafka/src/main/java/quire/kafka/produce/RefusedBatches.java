@@ -47,7 +47,7 @@ final class RefusedBatches {
 
     void remember(PartitionRef partition, byte[] batch) {
         if (Batches.producerId(batch) < 0
-                || partition.hasOverlongName()
+                || PartitionRef.isOverlong(partition.name())
                 || wouldOvertake(partition, batch)
                 || size() >= MAX_REMEMBERED) {
             return;
