@@ -82,7 +82,7 @@ final class FailoverTimer {
     /** One line for each node whose journals have been taken over since the last call. */
     void tell(Consumer<String> operator) {
         untoldByLostNode.forEach((node, taken) ->
-                operator.accept("This node serves %d of node %d's journals, %d ms after it last heard from that node"
+                operator.accept("This node took %d of node %d's journals, %d ms after its last sign of life"
                         .formatted(taken.journals(), node, TimeUnit.NANOSECONDS.toMillis(taken.longestNanos()))));
         untoldByLostNode.clear();
     }

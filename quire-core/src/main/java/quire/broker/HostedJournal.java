@@ -95,7 +95,7 @@ final class HostedJournal {
     void onMetadata(JournalRow newRow) {
         JournalRow before = row;
         row = newRow;
-        if (!before.inSync().equals(row.inSync())) {
+        if (row.isLedBy(node.self()) && !before.inSync().equals(row.inSync())) {
             node.telemetry().inSyncChanges++;
         }
         if (row.epoch() != before.epoch()) {

@@ -58,7 +58,9 @@ final class TenantEditor {
         }
         List<Topic> owned = topics.topicsOf(name);
         if (!owned.isEmpty() && !withTopics) {
-            return AdminResult.refused(Code.INVALID, "tenant " + name + " still has " + owned.size() + " topics");
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "tenant " + name + " still has " + owned.size() + " topics; delete them first, or with it");
         }
         owned.forEach(topic -> topics.delete(topic.number()));
         if (current(name) != null) {

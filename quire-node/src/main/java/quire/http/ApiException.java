@@ -23,6 +23,11 @@ public final class ApiException extends RuntimeException {
         return status;
     }
 
+    /** Whether the fault is in what was asked, whatever state the cluster is in. */
+    public boolean isMisuse() {
+        return status == BAD_REQUEST;
+    }
+
     public String reason() {
         return reason;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -171,8 +172,8 @@ final class Diagnosis {
 
     private static String named(List<Journal> journals) {
         int partitions = journals.stream().mapToInt(Journal::partitions).sum();
-        return Phrases.of("journal", journals.stream().map(Journal::id).toList()) + " (" + partitions
-                + (partitions == 1 ? " partition)" : " partitions)");
+        return Phrases.of("journal", journals.stream().map(Journal::id).toList())
+                + String.format(Locale.ROOT, " (%,d partition%s)", partitions, partitions == 1 ? "" : "s");
     }
 
     private void checkNode(Node node) {

@@ -12,7 +12,6 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
@@ -26,11 +25,9 @@ public final class HttpServer implements AutoCloseable {
     private static final int MAX_BODY_BYTES = 64 << 10;
 
     private final EventLoopGroup loop;
-    private final int port;
 
-    private HttpServer(EventLoopGroup loop, int port) {
+    private HttpServer(EventLoopGroup loop) {
         this.loop = loop;
-        this.port = port;
     }
 
     /** @throws IOException with a one-line message, if the port can't be had */
@@ -66,7 +63,7 @@ public final class HttpServer implements AutoCloseable {
                             + bound.cause().getMessage(),
                     bound.cause());
         }
-        return new HttpServer(loop, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+        return new HttpServer(loop);
     }
 
     /** The oldest gives way, so that silent connections can't keep health checks out. */
@@ -76,11 +73,6 @@ public final class HttpServer implements AutoCloseable {
         }
         open.add(newcomer);
         newcomer.closeFuture().addListener(_ -> open.remove(newcomer));
-    }
-
-    /** The one that the system chose, if 0 was asked for. */
-    public int port() {
-        return port;
     }
 
     @Override

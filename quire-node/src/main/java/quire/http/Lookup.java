@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Tenant;
 import quire.model.Topic;
 import quire.security.Tls;
 
@@ -37,7 +38,7 @@ final class Lookup {
     private static final int PARTITIONS_SHOWN = 200;
     private static final int TIMEOUT_MILLIS = 3_000;
 
-    record Matches(List<String> topics, List<String> groups) {}
+    record Matches(List<String> tenants, List<String> topics, List<String> groups) {}
 
     record TopicReport(String name, int partitionCount, Map<String, String> settings, List<Partition> partitions) {}
 
@@ -51,11 +52,13 @@ final class Lookup {
 
     record GroupReport(String name, int partitionCount, List<Position> positions) {}
 
+    /** @param lag the messages that are still retained and not yet committed */
     record Position(
             String topic,
             int partition,
             long committedOffset,
-            @Nullable Long nextOffset) {}
+            @Nullable Long nextOffset,
+            @Nullable Long lag) {}
 
     private final ClusterState cluster;
 
@@ -75,11 +78,17 @@ final class Lookup {
         this.cluster = node.broker().cluster();
     }
 
-    /** Names begin with their tenant, so this finds a tenant's topics and groups too. */
+    /** Names begin with their tenant, so "acme." finds that tenant with its topics and groups. */
     Matches search(String text) {
         Collection<GroupListing> groups =
                 withAdmin(admin -> answer(admin.listGroups().valid()).orElse(List.of()));
+        Stream<String> tenants = Stream.concat(
+                        cluster.catalog().topics().stream().map(Topic::tenant),
+                        cluster.catalog().tenants().all().stream().map(Tenant::name))
+                .filter(name -> !name.equals(Tenant.DEFAULTS) && !name.equals(Topic.GROUPS))
+                .distinct();
         return new Matches(
+                best(tenants.filter(name -> (name + ".").contains(text)), text.replace(".", "")),
                 best(cluster.catalog().topics().stream().map(Topic::name), text),
                 best(groups.stream().map(GroupListing::groupId), text));
     }
@@ -125,10 +134,13 @@ final class Lookup {
                     .limit(PARTITIONS_SHOWN)
                     .toList();
             Map<TopicPartition, Long> ends = offsets(admin, shown, OffsetSpec.latest());
+            Map<TopicPartition, Long> starts = offsets(admin, shown, OffsetSpec.earliest());
             var positions = new ArrayList<Position>();
             for (TopicPartition each : shown) {
                 long offset = Objects.requireNonNull(committed.get(each)).offset();
-                positions.add(new Position(each.topic(), each.partition(), offset, ends.get(each)));
+                Long end = ends.get(each);
+                Long lag = end == null ? null : Math.max(0, end - Math.max(offset, starts.getOrDefault(each, 0L)));
+                positions.add(new Position(each.topic(), each.partition(), offset, end, lag));
             }
             return new GroupReport(name, committed.size(), positions);
         });

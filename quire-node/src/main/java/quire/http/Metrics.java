@@ -93,7 +93,10 @@ final class Metrics {
                 "quire.failover.seconds",
                 counters.failovers(),
                 "From a lost leader's last sign of life to this node's serving its journal.");
-        out.counter("quire.in.sync.changes", counters.inSyncChanges(), "Changes to the in-sync sets of its journals.");
+        out.counter(
+                "quire.in.sync.changes",
+                counters.inSyncChanges(),
+                "Changes to the in-sync sets of journals that it leads.");
         out.counter("quire.replication.messages", counters.replicationMessages(), "Sent to other nodes.");
         out.counter("quire.copied.bytes", counters.copiedBytes(), "Copied for replicas too far behind to follow.");
         out.counter("quire.metadata.commits", counters.metadataCommits(), "Controller commits applied here.");

@@ -6,21 +6,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import quire.model.AdminCommand;
-import quire.model.AdminResult;
 import quire.model.NodeInfo;
 
 /** Every URL. docs/http.md describes them. */
 final class Routes {
     private static final int SLOW_REQUESTS_AT_ONCE = 32;
-    private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
 
     private final NodeView node;
+    private final Orders orders;
     private final TenantRoutes tenants;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
 
     Routes(NodeView node) {
         this.node = node;
-        this.tenants = new TenantRoutes(node);
+        this.orders = new Orders(node);
+        this.tenants = new TenantRoutes(node, orders);
     }
 
     /** Called on the port's one thread, which health checks must always find free. */
@@ -41,20 +41,20 @@ final class Routes {
             case "GET /api/group" ->
                 slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));
             case "POST /api/duty" ->
-                administer(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
+                orders.give(request, new AdminCommand.SetDuty(request.number("node"), duty(request)));
             case "POST /api/journal/accept-loss" ->
-                administer(request, new AdminCommand.AcceptLoss(request.number("journal")));
+                orders.give(request, new AdminCommand.AcceptLoss(request.number("journal")));
             case "POST /api/controller/accept-loss" -> slowly(() -> acceptControllerLoss(request));
             case "GET /api/tenants" -> slowly(tenants::list);
             case "GET /api/tenant" -> slowly(() -> tenants.describe(request));
             case "GET /api/usage" -> slowly(() -> tenants.usage(request));
             case "POST /api/tenants" -> slowly(() -> tenants.create(request));
             case "POST /api/tenant/delete" ->
-                slowly(() -> administer(request, tenants.delete(request)).join());
-            case "POST /api/login" -> administer(request, TenantRoutes.putLogin(request));
+                slowly(() -> orders.give(request, tenants.delete(request)).join());
+            case "POST /api/login" -> orders.give(request, TenantRoutes.putLogin(request));
             case "POST /api/login/revoke" ->
-                slowly(() -> administer(request, tenants.revoke(request)).join());
-            case "POST /api/quotas" -> administer(request, TenantRoutes.setQuotas(request));
+                slowly(() -> orders.give(request, tenants.revoke(request)).join());
+            case "POST /api/quotas" -> orders.give(request, TenantRoutes.setQuotas(request));
             default -> slowly(() -> ConsoleFiles.serve(request));
         };
     }
@@ -99,25 +99,6 @@ final class Routes {
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "duty must be one of " + List.of(NodeInfo.Duty.values()));
         }
-    }
-
-    private CompletableFuture<Response> administer(Request request, AdminCommand command) {
-        return node.broker()
-                .administer(List.of(command), CONTROLLER_TIMEOUT_MILLIS)
-                .thenApply(results -> {
-                    AdminResult result = results.getFirst();
-                    request.pass().audit(command.toString(), result.isOk() ? "done" : result.message());
-                    return switch (result.code()) {
-                        case OK -> Response.text(Response.OK, "done");
-                        case NOT_FOUND -> Response.text(ApiException.NOT_FOUND, result.message());
-                        case TIMED_OUT ->
-                            Response.text(
-                                    ApiException.UNAVAILABLE,
-                                    "no controller answered, though it may yet take effect; see `quire status`");
-                        case ALREADY_EXISTS, INVALID, TOO_FEW_NODES, OVER_QUOTA ->
-                            Response.text(ApiException.CONFLICT, result.message());
-                    };
-                });
     }
 
     private Response acceptControllerLoss(Request request) {

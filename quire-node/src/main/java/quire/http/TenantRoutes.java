@@ -17,9 +17,7 @@ import quire.model.TenantCommand;
 import quire.security.Verifier;
 
 /** The URLs about tenants. Passwords never come this way, only their verifiers. Calls block. */
-record TenantRoutes(NodeView node) {
-    private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
-
+record TenantRoutes(NodeView node, Orders orders) {
     Response list() {
         Catalog catalog = syncedCatalog();
         return Response.json(catalog.tenants().all().stream()
@@ -50,13 +48,9 @@ record TenantRoutes(NodeView node) {
                     return new TenantCommand.Create(new Tenant(nameOf(wanted), logins, Map.of()));
                 })
                 .toList();
-        List<String> refusals = node.broker().administer(commands, CONTROLLER_TIMEOUT_MILLIS).join().stream()
+        return Response.json(orders.giveAll(request, commands).join().stream()
                 .map(AdminResult::message)
-                .toList();
-        for (int i = 0; i < commands.size(); i++) {
-            request.pass().audit(commands.get(i).toString(), refusals.get(i).isEmpty() ? "done" : refusals.get(i));
-        }
-        return Response.json(refusals);
+                .toList());
     }
 
     static AdminCommand putLogin(Request request) {

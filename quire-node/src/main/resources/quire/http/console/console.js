@@ -37,7 +37,7 @@ function showTenants(reports) {
   const rows = hottest.map(([tenant, rate]) => {
     const bar = element('div', { className: 'bar' });
     bar.style.width = `${100 * rate / hottest[0][1]}%`;
-    return [link(tenant, { q: `${tenant}.` }), bar, byteRate(rate)];
+    return [link(tenant, { q: `${tenant}.`, tenant }), bar, byteRate(rate)];
   });
   byId('tenants').replaceChildren(rows.length ? table([], rows) : faint('Nobody is writing'));
 }

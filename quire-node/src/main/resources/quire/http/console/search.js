@@ -14,8 +14,18 @@ const difference = (a, b) => a == null || b == null ? null : a - b;
 async function matches(q) {
   const found = await api('search', { q });
   const list = (title, kind, names) =>
-    element('div', {}, heading(title), ...names.map(name => link(name, { q, [kind]: name })), faint(names.length ? '' : 'None'));
-  return [list('Topics', 'topic', found.topics), list('Groups', 'group', found.groups)];
+    element('div', {}, heading(title), ...names.map(name => link(name, { q: kind === 'tenant' ? `${name}.` : q, [kind]: name })), faint(names.length ? '' : 'None'));
+  return [list('Tenants', 'tenant', found.tenants), list('Topics', 'topic', found.topics), list('Groups', 'group', found.groups)];
+}
+
+async function tenant(name) {
+  const found = await api('tenant', { name });
+  const quotas = Object.entries(found.quotas).map(([key, limit]) => [`Quota: ${key}`, count(limit)]);
+  return [
+    heading(`Tenant ${name}`, quotas.length ? '' : 'no quotas'),
+    table([], [['Topics', count(found.topics)], ['Partitions', count(found.partitions)],
+      ['Logins', found.logins.join(', ') || 'none'], ...quotas]),
+  ];
 }
 
 async function topic(name) {
@@ -35,10 +45,11 @@ async function group(name, q) {
   const found = await api('group', { name });
   const rows = found.positions.map(p => [
     link(p.topic, { q, topic: p.topic }), p.partition,
-    count(p.committedOffset), count(p.nextOffset), count(difference(p.nextOffset, p.committedOffset)),
+    count(p.committedOffset), count(p.nextOffset), count(p.lag),
   ]);
+  const lag = found.positions.some(p => p.lag == null) ? null : found.positions.reduce((sum, p) => sum + p.lag, 0);
   return [
-    heading(`Group ${name}`, shownOf(rows.length, found.partitionCount)),
+    heading(`Group ${name}`, `lag ${count(lag)} in ${shownOf(rows.length, found.partitionCount)}`),
     table(['Topic', 'Partition', 'Committed', 'Next', 'Lag'], rows),
   ];
 }
@@ -60,7 +71,8 @@ function follow() {
   }
   if (q) {
     fill('matches', matches(q));
-    fill('details', place.topic ? topic(place.topic) : place.group ? group(place.group, q) : Promise.resolve([]));
+    const [kind, details] = Object.entries({ tenant, topic, group }).find(([each]) => place[each]) ?? [];
+    fill('details', details ? details(place[kind], q) : Promise.resolve([]));
   }
 }
 

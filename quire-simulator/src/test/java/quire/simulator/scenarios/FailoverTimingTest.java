@@ -26,7 +26,7 @@ class FailoverTimingTest extends OneJournalStory {
         cluster.runFor(ofSeconds(1));
         assertThat(orders.leader().broker().status().events())
                 .filteredOn(BrokerStatus.Event::own)
-                .anyMatch(event -> event.text().contains("serves 1 of node " + a.id() + "'s journals"));
+                .anyMatch(event -> event.text().contains("took 1 of node " + a.id() + "'s journals"));
     }
 
     @Test

@@ -52,6 +52,7 @@ class ConsoleTest {
             browser.awaitText("#health", "Degraded");
             browser.awaitText("#problems", "node 3 is down");
             browser.awaitText("#events", "[Nn]ode 3");
+            browser.awaitText("#events", "took \\d+ of node 3's journals, \\d+ ms after");
             browser.screenshot(Path.of("target/console-node-down.png"));
 
             CLUSTER.node(3).restart();
@@ -77,6 +78,8 @@ class ConsoleTest {
             browser.type("#search", "acme.");
             browser.awaitText("#matches", "acme.orders.*acme.<b>billing");
 
+            browser.click("#matches a[href*=tenant]");
+            browser.awaitText("#details", "Tenant acme.*Topics\\s+1\\s+Partitions\\s+1");
             browser.click("#matches a[href*=group]");
             browser.awaitText("#details", "acme.orders\\s+0\\s+8\\s+50\\s+42");
             browser.screenshot(Path.of("target/console-search.png"));

@@ -49,6 +49,7 @@ class HttpTest {
 
         assertThat(sum("quire_appended_messages_total")).isEqualTo(before + 3);
         assertThat(sum("quire_ack_latency_seconds_count")).isEqualTo(sum("quire_appended_batches_total"));
+        assertThat(sum("quire_flush_latency_seconds_count")).isPositive();
     }
 
     @Test

@@ -1,0 +1,38 @@
+package quire.http;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+
+/** Passes an operator's orders to the controller, and records who gave each and what came of it. */
+record Orders(NodeView node) {
+    private static final long CONTROLLER_TIMEOUT_MILLIS = 10_000;
+
+    CompletableFuture<Response> give(Request request, AdminCommand command) {
+        return giveAll(request, List.of(command)).thenApply(results -> answer(results.getFirst()));
+    }
+
+    CompletableFuture<List<AdminResult>> giveAll(Request request, List<AdminCommand> commands) {
+        return node.broker().administer(commands, CONTROLLER_TIMEOUT_MILLIS).thenApply(results -> {
+            for (int i = 0; i < commands.size(); i++) {
+                AdminResult result = results.get(i);
+                request.pass().audit(commands.get(i).toString(), result.isOk() ? "done" : result.message());
+            }
+            return results;
+        });
+    }
+
+    private static Response answer(AdminResult result) {
+        return switch (result.code()) {
+            case OK -> Response.text(Response.OK, "done");
+            case NOT_FOUND -> Response.text(ApiException.NOT_FOUND, result.message());
+            case TIMED_OUT ->
+                Response.text(
+                        ApiException.UNAVAILABLE,
+                        "no controller answered, though it may yet take effect; see `quire status`");
+            case ALREADY_EXISTS, INVALID, TOO_FEW_NODES, OVER_QUOTA ->
+                Response.text(ApiException.CONFLICT, result.message());
+        };
+    }
+}
