@@ -33,6 +33,7 @@ import quire.bench.wire.BenchException;
         abbreviateSynopsis = true)
 public final class BenchCommand implements Callable<Integer> {
     private static final int UNUSABLE = 3;
+    private static final String STDOUT = "-";
 
     @Spec
     CommandSpec spec;
@@ -40,7 +41,12 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     final BenchOptions options = new BenchOptions();
 
-    @Option(names = "--json", paramLabel = "FILE", description = "Write the report here rather than to stdout.")
+    @Option(
+            names = "--json",
+            paramLabel = "FILE",
+            arity = "0..1",
+            fallbackValue = STDOUT,
+            description = "Write the report here rather than to stdout; or, with no file, nothing else to stdout.")
     @Nullable
     Path json;
 
@@ -108,16 +114,17 @@ public final class BenchCommand implements Callable<Integer> {
 
     private int publish(@Nullable Path file, Source source) {
         PrintWriter out = spec.commandLine().getOut();
+        boolean onlyJson = Path.of(STDOUT).equals(file);
         try {
             Report report = source.report();
             try {
-                if (file == null) {
+                if (file == null || onlyJson) {
                     out.println(report.toJson());
                 } else {
                     Files.writeString(file, report.toJson() + "\n");
                 }
             } finally {
-                out.println(report.summary());
+                (onlyJson ? spec.commandLine().getErr() : out).println(report.summary());
             }
             return report.clean() ? 0 : 1;
         } catch (BenchException | IOException failure) {

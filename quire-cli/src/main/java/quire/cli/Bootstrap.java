@@ -94,7 +94,8 @@ final class Bootstrap {
         return new CommandFailure(
                 CommandFailure.UNREACHABLE,
                 "no node answers at " + this
-                        + "; check --bootstrap (and --client-config, if it is secure), or start a cluster with `quire cluster up`");
+                        + "; check --bootstrap, which takes client ports and not the console's, and --client-config if the"
+                        + " cluster is secure, or start one with `quire cluster up`");
     }
 
     @Override

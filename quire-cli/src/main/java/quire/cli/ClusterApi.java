@@ -34,9 +34,11 @@ final class ClusterApi {
     }
 
     ClusterReport.Node node(int id) {
-        return cluster()
-                .node(id)
-                .orElseThrow(() -> new CommandFailure("there is no node " + id + "; see `quire status`"));
+        return cluster().node(id).orElseThrow(() -> noSuchNode(id));
+    }
+
+    static CommandFailure noSuchNode(int id) {
+        return new CommandFailure("there is no node " + id + "; see `quire status`");
     }
 
     StopCheck safeToStop(int id) {

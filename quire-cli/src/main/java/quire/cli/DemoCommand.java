@@ -2,6 +2,7 @@ package quire.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -43,21 +44,25 @@ final class DemoCommand implements Callable<Integer> {
             description = "Default: ${DEFAULT-VALUE}, from this machine's cores.")
     int rate = Math.min(cores, 40) * MESSAGES_A_SECOND_PER_CORE;
 
+    @Option(names = "--json", description = "Print the load generator's report as JSON, and all else to stderr.")
+    boolean json;
+
     private static long memoryBytes() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     @Override
     public Integer call() throws IOException {
+        PrintStream narration = json ? System.err : System.out;
         Path dir = Files.createTempDirectory("quire-demo-");
         // A hook rather than a finally block, so that Ctrl-C cleans up too.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> cleanUp(dir)));
-        System.out.printf("Starting %d nodes in %s%n", nodes, dir);
+        narration.printf("Starting %d nodes in %s%n", nodes, dir);
         try (var cluster = LocalCluster.start(LocalLayout.onFreePorts(dir, nodes))) {
             // Not node 1's, which is killed.
-            System.out.println(
+            narration.println(
                     "Watch it at " + Access.OPEN.urlOf(cluster.layout().address(2)));
-            var script = new DemoScript(cluster);
+            var script = new DemoScript(cluster, narration);
             Report report = Bench.run(
                     BenchOptions.parse(
                             "--bootstrap=" + cluster.bootstrap(),
@@ -67,8 +72,11 @@ final class DemoCommand implements Callable<Integer> {
                             "--warmup=5s",
                             "--duration=" + DemoScript.SECONDS),
                     script);
-            System.out.println();
-            System.out.println(script.summary(report));
+            narration.println();
+            narration.println(script.summary(report));
+            if (json) {
+                System.out.println(report.toJson());
+            }
             return report.clean() ? 0 : CommandFailure.FAILED;
         } catch (BenchException failure) {
             throw new CommandFailure("the demo's load failed: " + failure.getMessage());

@@ -1,5 +1,6 @@
 package quire.cli;
 
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -16,25 +17,28 @@ final class DemoScript implements Progress {
     private static final int RESTART_AFTER = 17;
 
     private final LocalCluster cluster;
+    private final PrintStream narration;
+
     /** A controller as well as a broker, whatever the cluster's size. */
     private final LocalNode victim;
 
     /** Done off the benchmark's thread, which has to keep time. Ends with the seconds that rejoining took. */
     private CompletableFuture<Double> outage = CompletableFuture.completedFuture(0.0);
 
-    DemoScript(LocalCluster cluster) {
+    DemoScript(LocalCluster cluster, PrintStream narration) {
+        this.narration = narration;
         this.cluster = cluster;
         victim = cluster.node(1);
     }
 
     @Override
     public void note(String message) {
-        System.out.println(Character.toUpperCase(message.charAt(0)) + message.substring(1));
+        narration.println(Character.toUpperCase(message.charAt(0)) + message.substring(1));
     }
 
     @Override
     public void second(Second second) {
-        System.out.println(second.line());
+        narration.println(second.line());
         if (second.second() == KILL_AFTER) {
             note("killing node " + victim.id() + " with SIGKILL");
             outage = outage.whenCompleteAsync((_, _) -> victim.kill());

@@ -32,7 +32,7 @@ final class GroupCommand {
     }
 
     @Command(name = "list", description = "List consumer groups.", footer = "%nExample:%n  quire group list acme.")
-    static final class ListAll extends TopicCommand.Verb {
+    static final class ListAll extends AdminVerb {
         @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start with this.")
         String prefix = "";
 
@@ -40,8 +40,8 @@ final class GroupCommand {
             static Listed of(GroupListing listing) {
                 return new Listed(
                         listing.groupId(),
-                        listing.type().map(GroupDetails::word).orElse(""),
-                        listing.groupState().map(GroupDetails::word).orElse(""));
+                        listing.type().map(Table::word).orElse(""),
+                        listing.groupState().map(Table::word).orElse(""));
             }
         }
 
@@ -62,7 +62,7 @@ final class GroupCommand {
             name = "describe",
             description = "Show a group's members, and its committed offset and lag in each partition.",
             footer = "%nExample:%n  quire group describe acme.billing --json")
-    static final class Describe extends TopicCommand.Verb {
+    static final class Describe extends AdminVerb {
         @Parameters(paramLabel = "GROUP")
         String group;
 
@@ -77,7 +77,7 @@ final class GroupCommand {
             name = "delete",
             description = "Delete a group that has no members, and its offsets.",
             footer = "%nExample:%n  quire group delete acme.billing")
-    static final class Delete extends TopicCommand.Verb {
+    static final class Delete extends AdminVerb {
         @Parameters(paramLabel = "GROUP")
         String group;
 

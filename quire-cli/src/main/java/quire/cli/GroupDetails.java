@@ -4,7 +4,6 @@ import static quire.cli.KafkaClients.await;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -49,12 +48,12 @@ record GroupDetails(
             member.assignment().topicPartitions().forEach(partition -> readers.put(partition, member.consumerId()));
         }
         // Before the ends, so that a busy group can't seem to be ahead of them.
-        Map<TopicPartition, Long> committed = GroupOffsets.committed(admin, group);
-        Set<TopicPartition> all = new TreeSet<>(GroupOffsets.ORDER);
+        Map<TopicPartition, Long> committed = Offsets.committed(admin, group);
+        Set<TopicPartition> all = new TreeSet<>(Offsets.ORDER);
         all.addAll(committed.keySet());
         all.addAll(readers.keySet());
-        Map<TopicPartition, Long> starts = GroupOffsets.at(OffsetSpec.earliest(), admin, all);
-        List<Partition> partitions = GroupOffsets.at(OffsetSpec.latest(), admin, all).entrySet().stream()
+        Map<TopicPartition, Long> starts = Offsets.at(OffsetSpec.earliest(), admin, all);
+        List<Partition> partitions = Offsets.at(OffsetSpec.latest(), admin, all).entrySet().stream()
                 .map(end -> {
                     TopicPartition at = end.getKey();
                     long next = Math.max(committed.getOrDefault(at, 0L), starts.getOrDefault(at, 0L));
@@ -65,8 +64,8 @@ record GroupDetails(
                 .toList();
         return new GroupDetails(
                 group,
-                word(description.type()),
-                word(description.groupState()),
+                Table.word(description.type()),
+                Table.word(description.groupState()),
                 description.coordinator().id(),
                 partitions.stream().mapToLong(Partition::lag).sum(),
                 description.members().stream()
@@ -82,10 +81,6 @@ record GroupDetails(
         } catch (GroupIdNotFoundException e) {
             throw GroupCommand.noSuchGroup(group);
         }
-    }
-
-    static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     String forPeople() {

@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
           quire group seek acme.billing --to start
           quire group seek acme.billing --to 2027-01-04T09:00:00Z --topic acme.orders --dry-run
           quire group seek acme.billing --to 1500 --topic acme.orders --partition 3""")
-final class GroupSeekCommand extends TopicCommand.Verb {
+final class GroupSeekCommand extends AdminVerb {
     @Parameters(paramLabel = "GROUP")
     String group;
 
@@ -51,7 +51,7 @@ final class GroupSeekCommand extends TopicCommand.Verb {
 
     @Override
     void run(Admin admin) throws InterruptedException {
-        Map<TopicPartition, Long> committed = GroupOffsets.committed(admin, group);
+        Map<TopicPartition, Long> committed = Offsets.committed(admin, group);
         var moves = new ArrayList<Move>();
         var offsets = new HashMap<TopicPartition, OffsetAndMetadata>();
         var table = new Table("TOPIC", "PARTITION", "FROM", "TO");
@@ -89,15 +89,15 @@ final class GroupSeekCommand extends TopicCommand.Verb {
     }
 
     private Map<TopicPartition, Long> targets(Admin admin, Set<TopicPartition> partitions) throws InterruptedException {
-        Map<TopicPartition, Long> starts = GroupOffsets.at(OffsetSpec.earliest(), admin, partitions);
-        Map<TopicPartition, Long> targets = GroupOffsets.at(OffsetSpec.latest(), admin, partitions);
+        Map<TopicPartition, Long> starts = Offsets.at(OffsetSpec.earliest(), admin, partitions);
+        Map<TopicPartition, Long> targets = Offsets.at(OffsetSpec.latest(), admin, partitions);
         if (place.equals("start")) {
             return starts;
         } else if (place.matches("\\d{1,18}")) {
             targets.replaceAll((at, end) -> Math.clamp(Long.parseLong(place), starts.getOrDefault(at, 0L), end));
         } else if (!place.equals("end")) {
             // A partition with no message since then stays at its end.
-            GroupOffsets.at(OffsetSpec.forTimestamp(time().toEpochMilli()), admin, partitions)
+            Offsets.at(OffsetSpec.forTimestamp(time().toEpochMilli()), admin, partitions)
                     .forEach((at, offset) -> targets.computeIfPresent(at, (_, end) -> offset < 0 ? end : offset));
         }
         return targets;

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import quire.http.ClusterReport;
 
 @Command(
@@ -13,11 +12,8 @@ import quire.http.ClusterReport;
                 "Succeed if there is a controller, all nodes are ready and all journals have three copies in sync.",
         footer = "%nExample:%n  quire cluster health --wait --timeout 60")
 final class HealthCommand implements Callable<Integer> {
-    @Option(names = "--wait", description = "Wait until that is so.")
-    boolean waitForIt;
-
     @Mixin
-    Patience patience;
+    Waiting waiting;
 
     @Mixin
     ClusterApi api;
@@ -29,8 +25,8 @@ final class HealthCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        ClusterReport cluster = waitForIt
-                ? patience.await("the cluster to be healthy", api::cluster, ClusterReport::problems)
+        ClusterReport cluster = waiting.isWanted()
+                ? waiting.patience.await("the cluster to be healthy", api::cluster, ClusterReport::problems)
                 : api.cluster();
         output.print(new Verdict(cluster.health(), cluster.problems()), () -> verdict(cluster));
         return cluster.health() == ClusterReport.Health.HEALTHY ? 0 : CommandFailure.FAILED;

@@ -45,7 +45,11 @@ final class JournalCommand {
 
         @Override
         public void run() {
-            List<Journal> journals = api.cluster().journals().stream()
+            ClusterReport cluster = api.cluster();
+            if (node != null && cluster.node(node).isEmpty()) {
+                throw ClusterApi.noSuchNode(node);
+            }
+            List<Journal> journals = cluster.journals().stream()
                     .filter(journal -> node == null || journal.replicas().contains(node))
                     .filter(journal -> !unhealthy || journal.health() != ClusterReport.Health.HEALTHY)
                     .toList();
@@ -163,7 +167,7 @@ final class JournalCommand {
                 } else {
                     table.row(
                             replica.node(),
-                            StatusCommand.word(status.role()),
+                            Table.word(status.role()),
                             status.epoch(),
                             status.committedEnd(),
                             status.end(),
@@ -180,7 +184,7 @@ final class JournalCommand {
             boolean moving = journal.waitingFor().isEmpty() && journal.leaving() != null;
             table.row(
                     journal.id(),
-                    StatusCommand.word(journal.health()),
+                    Table.word(journal.health()),
                     journal.epoch(),
                     Objects.toString(journal.leader(), "none"),
                     journal.replicas(),

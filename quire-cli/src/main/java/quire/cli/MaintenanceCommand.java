@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.http.ClusterReport;
 import quire.model.NodeInfo.Duty;
@@ -18,11 +17,8 @@ final class MaintenanceCommand {
         @Parameters(paramLabel = "NODE")
         int id;
 
-        @Option(names = "--wait", description = "Return only once it has taken full effect.")
-        boolean waitForIt;
-
         @Mixin
-        Patience patience;
+        Waiting waiting;
 
         @Mixin
         ClusterApi api;
@@ -43,11 +39,13 @@ final class MaintenanceCommand {
         @Override
         public void run() {
             api.setDuty(id, Duty.MAINTENANCE);
-            if (waitForIt) {
-                patience.await("node " + id + " to hand over", () -> api.node(id), Enable::duties);
-                SafeToStopCommand.await(id, api, patience);
+            if (waiting.isWanted()) {
+                waiting.patience.await("node " + id + " to hand over", () -> api.node(id), Enable::duties);
+                SafeToStopCommand.await(id, api, waiting.patience);
             }
-            print(Duty.MAINTENANCE, waitForIt ? "is in maintenance, and safe to stop" : "is entering maintenance");
+            print(
+                    Duty.MAINTENANCE,
+                    waiting.isWanted() ? "is in maintenance, and safe to stop" : "is entering maintenance");
         }
 
         private static List<String> duties(ClusterReport.Node node) {
@@ -66,17 +64,17 @@ final class MaintenanceCommand {
         @Override
         public void run() {
             api.setDuty(id, Duty.NORMAL);
-            if (waitForIt) {
-                patience.await("node " + id + " to catch up", () -> api.node(id), Disable::arrears);
+            if (waiting.isWanted()) {
+                waiting.patience.await("node " + id + " to catch up", () -> api.node(id), Disable::arrears);
             }
-            print(Duty.NORMAL, waitForIt ? "is back in service" : "is returning to service");
+            print(Duty.NORMAL, waiting.isWanted() ? "is back in service" : "is returning to service");
         }
 
         private static List<String> arrears(ClusterReport.Node node) {
             return node.state() == ClusterReport.NodeState.READY && node.inSync() == node.holds()
                     ? List.of()
                     : List.of("it is %s, and in sync on %d of %d journals"
-                            .formatted(StatusCommand.word(node.state()), node.inSync(), node.holds()));
+                            .formatted(Table.word(node.state()), node.inSync(), node.holds()));
         }
     }
 }

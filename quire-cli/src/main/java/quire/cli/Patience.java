@@ -19,6 +19,10 @@ final class Patience {
     private String reported = "";
     private long reportedAtNanos;
 
+    boolean isLimited() {
+        return timeoutSeconds != Integer.MAX_VALUE;
+    }
+
     Duration timeout() {
         return Duration.ofSeconds(timeoutSeconds);
     }

@@ -1,13 +1,5 @@
 package quire.cli;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.AccessDeniedException;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.NoSuchFileException;
-import java.util.List;
-import java.util.Objects;
-import org.apache.kafka.common.KafkaException;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,15 +7,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.ParseResult;
-import picocli.CommandLine.UnmatchedArgumentException;
 import quire.bench.BenchCommand;
-import quire.http.ApiException;
-import quire.node.InvalidConfigException;
 import quire.node.SettingsReference;
 
-/** The entry point, and the one place where failures become messages and exit codes. */
+/** The entry point, and the root of the tree of commands. */
 @Command(
         name = "quire",
         description = "A Kafka-protocol broker for very many partitions.",
@@ -34,7 +21,7 @@ import quire.node.SettingsReference;
             ClusterCommand.class,
             TopicCommand.class,
             GroupCommand.class,
-            TenantCommands.class,
+            TenantCommand.class,
             OperatorCommand.class,
             MaintenanceCommand.class,
             JournalCommand.class,
@@ -76,8 +63,8 @@ public final class Quire {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(100)
-                .setParameterExceptionHandler(Quire::reportMisuse)
-                .setExecutionExceptionHandler(Quire::reportFailure);
+                .setParameterExceptionHandler(Failures::reportMisuse)
+                .setExecutionExceptionHandler(Failures::reportFailure);
     }
 
     /** Not by picocli's inheritance, which clashes with commands that also run on their own and so have the option. */
@@ -106,60 +93,7 @@ public final class Quire {
             description = "Print a completion script for bash and zsh.",
             footer = "%nExample:%n  source <(quire completion)")
     void completion() {
-        System.out.print(AutoComplete.bash("quire", commandLine()));
-    }
-
-    private static int reportMisuse(ParameterException misuse, String[] args) {
-        CommandLine command = misuse.getCommandLine();
-        String message = Objects.toString(misuse.getMessage());
-        if (message.equals("Missing required subcommand")) {
-            command.usage(command.getErr());
-            return CommandFailure.MISUSED;
-        }
-        List<String> near = misuse instanceof UnmatchedArgumentException u ? u.getSuggestions() : List.of();
-        String advice = near.isEmpty()
-                ? "see `" + command.getCommandSpec().qualifiedName() + " --help`"
-                : "did you mean " + near.getFirst() + "?";
-        return report(
-                command,
-                new CommandFailure(
-                        CommandFailure.MISUSED,
-                        message.replaceFirst("^Error: ", "")
-                                        .replaceFirst("^Unmatched (arguments?) (at|from) index \\d+", "unexpected $1")
-                                + "; " + advice));
-    }
-
-    private static int reportFailure(Exception thrown, CommandLine command, ParseResult parsed) throws Exception {
-        return report(
-                command,
-                switch (thrown) {
-                    case CommandFailure failure -> failure;
-                    case InvalidConfigException e -> new CommandFailure(CommandFailure.MISUSED, describe(e));
-                    case ApiException e -> new CommandFailure(e.reason());
-                    case KafkaException e -> KafkaClients.explain(e);
-                    case UncheckedIOException e -> new CommandFailure(describe(Objects.requireNonNull(e.getCause())));
-                    case IOException e -> new CommandFailure(describe(e));
-                    // A bug, whose stack trace is wanted.
-                    default -> throw thrown;
-                });
-    }
-
-    /** The JDK's file errors often have only a path as their message, and their type says the rest. */
-    private static String describe(Throwable thrown) {
-        String message = thrown.getMessage();
-        return switch (thrown) {
-            case NoSuchFileException e -> e.getFile() + ": no such file or folder";
-            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
-            case AccessDeniedException e ->
-                e.getFile() + ": permission denied to user " + System.getProperty("user.name");
-            default -> message == null || !message.contains(" ") ? thrown.toString() : message;
-        };
-    }
-
-    private static int report(CommandLine command, CommandFailure failure) {
-        command.getErr()
-                .println("quire: " + Objects.toString(failure.getMessage()).replaceAll("\\s*\\R\\s*", " "));
-        return failure.exitCode();
+        System.out.print(AutoComplete.bash("quire", Shortcuts.addTo(commandLine())));
     }
 
     static final class Version implements CommandLine.IVersionProvider {

@@ -3,7 +3,6 @@ package quire.cli;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.http.StopCheck;
 
@@ -15,11 +14,8 @@ final class SafeToStopCommand implements Callable<Integer> {
     @Parameters(paramLabel = "NODE")
     int node;
 
-    @Option(names = "--wait", description = "Wait until that is so.")
-    boolean waitForIt;
-
     @Mixin
-    Patience patience;
+    Waiting waiting;
 
     @Mixin
     ClusterApi api;
@@ -29,7 +25,7 @@ final class SafeToStopCommand implements Callable<Integer> {
 
     @Override
     public Integer call() {
-        StopCheck check = waitForIt ? await(node, api, patience) : api.safeToStop(node);
+        StopCheck check = waiting.isWanted() ? await(node, api, waiting.patience) : api.safeToStop(node);
         output.print(
                 check,
                 () -> "Node " + node

@@ -37,7 +37,7 @@ final class StatusCommand implements Runnable {
                     node.id(),
                     node.address(),
                     node.rack(),
-                    word(report == null || node.duty() == NodeInfo.Duty.NORMAL ? node.state() : node.duty()),
+                    Table.word(report == null || node.duty() == NodeInfo.Duty.NORMAL ? node.state() : node.duty()),
                     controllerRole(node, cluster),
                     node.leads(),
                     node.inSync() + "/" + node.holds(),
@@ -56,10 +56,6 @@ final class StatusCommand implements Runnable {
             return "leader";
         }
         return report.quorum().mayVote() ? "voter" : "waiting";
-    }
-
-    static String word(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     private static String size(long bytes) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
@@ -21,6 +22,11 @@ final class Table {
         List<String> row = Arrays.stream(cells).map(Table::cell).toList();
         Arrays.setAll(widths, column -> Math.max(widths[column], row.get(column).length()));
         rows.add(row);
+    }
+
+    /** NOT_READY is shown as not-ready. */
+    static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
     private static String cell(Object value) {

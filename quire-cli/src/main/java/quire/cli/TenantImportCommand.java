@@ -34,7 +34,7 @@ final class TenantImportCommand implements Callable<Integer> {
             String[] fields = line.split(",", 2);
             return fields.length == 1
                     ? new Row(line.strip(), Verifier.newPassword(), true)
-                    : new Row(fields[0].strip(), TenantCommands.Password.checked(fields[1]), false);
+                    : new Row(fields[0].strip(), Password.checked(fields[1]), false);
         }
     }
 

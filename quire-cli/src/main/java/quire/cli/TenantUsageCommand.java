@@ -13,7 +13,10 @@ import quire.kafka.quota.Usage;
 
 @Command(
         name = "usage",
-        description = "Show what tenants have used, added up over the running nodes since each one started.",
+        description = {
+            "Show what tenants have used, added up over the running nodes since each one started.",
+            "Traffic is counted once any tenant has been created or given a quota."
+        },
         footer = "%nExample:%n  quire tenant usage acme")
 final class TenantUsageCommand implements Callable<Integer> {
     @Parameters(paramLabel = "TENANT", arity = "0..1", description = "Default: all that have used anything.")

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
@@ -17,7 +16,6 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -34,30 +32,11 @@ import picocli.CommandLine.Parameters;
             ConsumeCommand.class
         })
 final class TopicCommand {
-    /** A verb that needs an admin client. */
-    abstract static class Verb implements Callable<Integer> {
-        @Mixin
-        KafkaClients clients;
-
-        @Mixin
-        Output output;
-
-        abstract void run(Admin admin) throws InterruptedException;
-
-        @Override
-        public Integer call() throws InterruptedException {
-            try (Admin admin = clients.admin()) {
-                run(admin);
-            }
-            return 0;
-        }
-    }
-
     @Command(name = "create", description = "Create a topic. Name it TENANT.NAME.", footer = """
 
             Example:
               quire topic create acme.orders --partitions 5 --set retention.ms=3600000""")
-    static final class Create extends Verb {
+    static final class Create extends AdminVerb {
         @Parameters(paramLabel = "TOPIC")
         String topic;
 
@@ -90,7 +69,7 @@ final class TopicCommand {
     }
 
     @Command(name = "list", description = "List topics.", footer = "%nExample:%n  quire topic list acme.")
-    static final class ListAll extends Verb {
+    static final class ListAll extends AdminVerb {
         @Parameters(paramLabel = "PREFIX", arity = "0..1", description = "Only names that start with this.")
         String prefix = "";
 
@@ -108,7 +87,7 @@ final class TopicCommand {
             name = "describe",
             description = "Show a topic's settings, and each partition's replicas and offsets.",
             footer = "%nExample:%n  quire topic describe acme.orders --json")
-    static final class Describe extends Verb {
+    static final class Describe extends AdminVerb {
         @Parameters(paramLabel = "TOPIC")
         String topic;
 
@@ -123,7 +102,7 @@ final class TopicCommand {
 
             Example:
               quire topic alter acme.orders --partitions 10 --unset retention.ms""")
-    static final class Alter extends Verb {
+    static final class Alter extends AdminVerb {
         @Parameters(paramLabel = "TOPIC")
         String topic;
 
@@ -169,7 +148,7 @@ final class TopicCommand {
             name = "delete",
             description = "Delete a topic and all its messages.",
             footer = "%nExample:%n  quire topic delete acme.orders")
-    static final class Delete extends Verb {
+    static final class Delete extends AdminVerb {
         @Parameters(paramLabel = "TOPIC")
         String topic;
 

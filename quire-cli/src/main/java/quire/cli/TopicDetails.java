@@ -3,7 +3,6 @@ package quire.cli;
 import static quire.cli.KafkaClients.await;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,17 +33,22 @@ record TopicDetails(String topic, String id, SortedMap<String, String> settings,
         TopicDescription description = Objects.requireNonNull(
                 await(topic, admin.describeTopics(List.of(topic)).allTopicNames())
                         .get(topic));
-        Map<Integer, Long> starts = offsets(admin, description, OffsetSpec.earliest());
-        Map<Integer, Long> ends = offsets(admin, description, OffsetSpec.latest());
+        List<TopicPartition> led = description.partitions().stream()
+                .filter(TopicDetails::isLed)
+                .map(info -> new TopicPartition(topic, info.partition()))
+                .toList();
+        Map<TopicPartition, Long> starts = Offsets.at(OffsetSpec.earliest(), admin, led);
+        Map<TopicPartition, Long> ends = Offsets.at(OffsetSpec.latest(), admin, led);
         var partitions = new ArrayList<Partition>();
         for (TopicPartitionInfo info : description.partitions()) {
+            var at = new TopicPartition(topic, info.partition());
             partitions.add(new Partition(
                     info.partition(),
                     isLed(info) ? info.leader().id() : null,
                     info.replicas().stream().map(Node::id).toList(),
                     info.isr().stream().map(Node::id).toList(),
-                    starts.get(info.partition()),
-                    ends.get(info.partition())));
+                    starts.get(at),
+                    ends.get(at)));
         }
         return new TopicDetails(topic, description.topicId().toString(), settings(admin, topic), partitions);
     }
@@ -72,18 +76,6 @@ record TopicDetails(String topic, String id, SortedMap<String, String> settings,
             config.entries().forEach(entry -> settings.put(entry.name(), entry.value()));
         }
         return settings;
-    }
-
-    private static Map<Integer, Long> offsets(Admin admin, TopicDescription topic, OffsetSpec which)
-            throws InterruptedException {
-        var request = new HashMap<TopicPartition, OffsetSpec>();
-        topic.partitions().stream()
-                .filter(TopicDetails::isLed)
-                .forEach(info -> request.put(new TopicPartition(topic.name(), info.partition()), which));
-        var offsets = new HashMap<Integer, Long>();
-        await(topic.name(), admin.listOffsets(request).all())
-                .forEach((partition, answer) -> offsets.put(partition.partition(), answer.offset()));
-        return offsets;
     }
 
     private static boolean isLed(TopicPartitionInfo info) {

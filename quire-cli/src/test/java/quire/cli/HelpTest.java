@@ -28,7 +28,12 @@ class HelpTest {
         assertThat(verbsUnder(Quire.commandLine())
                         .filter(verb -> verb.getCommandSpec().findOption("--json") == null)
                         .map(CommandLine::getCommandName))
-                .containsExactlyInAnyOrder("demo", "completion");
+                .containsExactly("completion");
+    }
+
+    @Test
+    void helpMayComeFirst() {
+        assertThat(Shortcuts.expand("help", "status")).containsExactly("cluster", "status", "--help");
     }
 
     @Test

@@ -1,10 +1,6 @@
 package quire.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,17 +19,17 @@ import quire.security.Verifier;
         name = "tenant",
         description = "Manage tenants, their logins and their quotas.",
         subcommands = {
-            TenantCommands.Create.class,
+            TenantCommand.Create.class,
             TenantImportCommand.class,
-            TenantCommands.ListAll.class,
-            TenantCommands.Describe.class,
-            TenantCommands.Rotate.class,
-            TenantCommands.Revoke.class,
-            TenantCommands.SetQuotas.class,
+            TenantCommand.ListAll.class,
+            TenantCommand.Describe.class,
+            TenantCommand.Rotate.class,
+            TenantCommand.Revoke.class,
+            TenantCommand.SetQuotas.class,
             TenantUsageCommand.class,
-            TenantCommands.Delete.class
+            TenantCommand.Delete.class
         })
-final class TenantCommands {
+final class TenantCommand {
     abstract static class Verb implements Callable<Integer> {
         @Mixin
         ClusterApi api;
@@ -49,36 +45,6 @@ final class TenantCommands {
                 run(new TenantClient(node));
                 return 0;
             });
-        }
-    }
-
-    /** Never an option's value, since anybody on the machine can read a process's arguments. */
-    static final class Password {
-        @Option(
-                names = "--password-stdin",
-                description = "Read the password from standard input, rather than make one.")
-        boolean given;
-
-        String get() throws IOException {
-            if (!given) {
-                return Verifier.newPassword();
-            }
-            return checked(
-                    Objects.toString(new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine(), ""));
-        }
-
-        static String checked(String password) {
-            if (password.length() < 12 || password.length() > 256) {
-                throw new CommandFailure(CommandFailure.MISUSED, "a password must have from 12 to 256 characters");
-            }
-            return password;
-        }
-
-        void print(String login, String password, Output output) {
-            output.print(
-                    given ? Map.of("login", login) : Map.of("login", login, "password", password),
-                    () -> "Login:    " + login
-                            + (given ? "" : "\nPassword: " + password + "\nIt can't be shown again."));
         }
     }
 

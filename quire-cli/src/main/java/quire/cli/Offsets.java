@@ -12,11 +12,11 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
 /** Offsets of partitions from many topics, in the order that people read them. */
-final class GroupOffsets {
+final class Offsets {
     static final Comparator<TopicPartition> ORDER =
             Comparator.comparing(TopicPartition::topic).thenComparingInt(TopicPartition::partition);
 
-    private GroupOffsets() {}
+    private Offsets() {}
 
     static Map<TopicPartition, Long> committed(Admin admin, String group) throws InterruptedException {
         Map<TopicPartition, Long> offsets = new TreeMap<>(ORDER);
