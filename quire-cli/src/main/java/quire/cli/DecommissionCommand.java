@@ -41,7 +41,7 @@ final class DecommissionCommand implements Runnable {
         }
         String advice = before.controller()
                 ? "It is still one of the controllers, which have less to spare if you stop it."
-                : "Stop it, and the cluster will forget it.";
+                : before.report() == null ? "The cluster will forget it." : "Stop it, and the cluster will forget it.";
         output.print(
                 Map.of("node", id, "drained", !detach),
                 () -> detach ? "Node " + id + " is being drained." : "Node " + id + " holds nothing now. " + advice);

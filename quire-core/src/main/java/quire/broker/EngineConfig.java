@@ -10,6 +10,7 @@ import quire.model.Member;
  * @param catchUpBytesPerSecond the most that the node copies from others to catch up
  * @param copyReplyBytes the size of one reply to a replica that is catching up
  * @param maxProducers how many (producer, partition) pairs the node's replicas remember between them
+ * @param silenceMillis how long the controller bears with a silent node
  */
 public record EngineConfig(
         Member self,
@@ -19,4 +20,5 @@ public record EngineConfig(
         int windowBytes,
         long catchUpBytesPerSecond,
         int copyReplyBytes,
-        int maxProducers) {}
+        int maxProducers,
+        long silenceMillis) {}

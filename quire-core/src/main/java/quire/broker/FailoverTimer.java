@@ -15,11 +15,12 @@ import quire.model.Topology;
  * Times each failover to this node, from the lost leader's last sign of life until the journal is served again. That
  * takes in detection and any election among the controllers. A handover isn't a failover, since its leader lives.
  *
- * <p>Idle nodes say nothing to each other, so on a quiet cluster a leader that hangs is timed from too early.
+ * <p>Idle nodes say nothing to each other. So if the leader's connection didn't break, and it had been silent for longer
+ * than the controller would bear, it is taken to have failed just as long before the verdict as the controller waits.
  */
 final class FailoverTimer {
-    /** No failure takes longer to notice, so a longer silence was idleness, and says nothing of when the leader failed. */
-    private static final long LONGEST_SILENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+    /** The controller waits this many times longer when much of the cluster falls silent. */
+    private static final int MOST_PATIENCE = 3;
 
     /** A connection closes some time after its process dies, so a recent message is the better evidence. */
     private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -33,13 +34,16 @@ final class FailoverTimer {
     }
 
     private final int self;
+    private final long silenceNanos;
     private final Histogram.Recorder durations = new Histogram.Recorder();
     private final Object2LongOpenHashMap<Member> lastSignNanos = new Object2LongOpenHashMap<>();
+    private final Object2LongOpenHashMap<Member> brokenNanos = new Object2LongOpenHashMap<>();
     private final Map<Integer, Loss> lossByJournal = new HashMap<>();
     private final Map<Integer, Takeovers> untoldByLostNode = new TreeMap<>();
 
-    FailoverTimer(int self) {
-        this.self = self;
+    FailoverTimer(EngineConfig config) {
+        this.self = config.self().node();
+        this.silenceNanos = TimeUnit.MILLISECONDS.toNanos(config.silenceMillis());
     }
 
     void heard(Member peer, long nowNanos) {
@@ -50,6 +54,7 @@ final class FailoverTimer {
         if (!wasHeardWithin(RECENT_NANOS, peer, nowNanos)) {
             heard(peer, nowNanos);
         }
+        brokenNanos.put(peer, nowNanos);
     }
 
     void onMetadata(Topology before, Topology after, long nowNanos) {
@@ -58,13 +63,20 @@ final class FailoverTimer {
             Member leader = was.memberOn(was.leader());
             if (row.hasLeader() && row.leader() != self) {
                 lossByJournal.remove(row.id());
-            } else if (leader != null
-                    && !after.isRunning(leader)
-                    && wasHeardWithin(LONGEST_SILENCE_NANOS, leader, nowNanos)) {
-                lossByJournal.putIfAbsent(row.id(), new Loss(leader.node(), lastSignNanos.getLong(leader)));
+            } else if (leader != null && !after.isRunning(leader) && lastSignNanos.containsKey(leader)) {
+                lossByJournal.putIfAbsent(row.id(), new Loss(leader.node(), failedAtNanos(leader, nowNanos)));
             }
         }
         lastSignNanos.keySet().removeIf(peer -> !after.isRunning(peer));
+        brokenNanos.keySet().removeIf(peer -> !after.isRunning(peer));
+    }
+
+    private long failedAtNanos(Member peer, long nowNanos) {
+        long lastSign = lastSignNanos.getLong(peer);
+        boolean brokeForGood = brokenNanos.containsKey(peer) && brokenNanos.getLong(peer) - lastSign >= 0;
+        return brokeForGood || wasHeardWithin(MOST_PATIENCE * silenceNanos, peer, nowNanos)
+                ? lastSign
+                : nowNanos - silenceNanos;
     }
 
     private boolean wasHeardWithin(long nanos, Member peer, long nowNanos) {

@@ -33,7 +33,7 @@ final class NodeContext implements Surroundings {
         this.config = config;
         this.host = host;
         this.store = store;
-        this.telemetry = new Telemetry(config.self().node());
+        this.telemetry = new Telemetry(config);
         this.window = new Window(config.windowBytes());
         this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);

@@ -36,8 +36,8 @@ final class Telemetry {
     private Commits reported = new Commits(0, 0);
     private long tick;
 
-    Telemetry(int self) {
-        this.failovers = new FailoverTimer(self);
+    Telemetry(EngineConfig config) {
+        this.failovers = new FailoverTimer(config);
     }
 
     FailoverTimer failovers() {

@@ -88,7 +88,8 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                 settings.get(Settings.WINDOW_BYTES),
                 (long) settings.get(Settings.CATCH_UP_MB_PER_SECOND) << 20,
                 COPY_REPLY_BYTES,
-                (int) (heapBytes / HEAP_BYTES_PER_PRODUCER));
+                (int) (heapBytes / HEAP_BYTES_PER_PRODUCER),
+                settings.get(Settings.FAILURE_SILENCE_MS));
         this.engine = new Engine(engineConfig, this, store);
     }
 

@@ -84,7 +84,8 @@ final class NodeProcess implements Host {
                 blueprint.windowBytes,
                 blueprint.catchUpBytesPerSecond,
                 blueprint.copyReplyBytes,
-                blueprint.maxProducers);
+                blueprint.maxProducers,
+                SILENCE_MILLIS);
     }
 
     private void startController(Blueprint blueprint) {

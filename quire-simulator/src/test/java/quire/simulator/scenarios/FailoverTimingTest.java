@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -44,12 +43,13 @@ class FailoverTimingTest extends OneJournalStory {
 
     @Test
     void longIdlenessIsNotTakenForASlowFailover() {
-        cluster.runFor(ofMinutes(2));
+        cluster.runFor(ofSeconds(20));
 
         a.pause();
-        untilServedAgain();
+        long outageMillis = untilServedAgain().toMillis();
 
-        assertThat(timed().count()).isZero();
+        assertThat(timed().count()).isEqualTo(1);
+        assertThat(timed().sumMicros() / 1000).isBetween(outageMillis - 300, outageMillis + 300);
     }
 
     @Test
