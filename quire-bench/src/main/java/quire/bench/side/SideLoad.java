@@ -15,6 +15,8 @@ import quire.bench.wire.Pause;
 
 /** Some virtual threads that work until the trial ends, and the record of what they did. */
 abstract class SideLoad {
+    private static final long RECHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     final SideLoads shared;
     private final List<Thread> threads = new ArrayList<>();
     private final Histogram waits = Latency.newHistogram();
@@ -61,7 +63,9 @@ abstract class SideLoad {
     }
 
     final void awaitEnd() {
-        Pause.until(untilNanos);
+        while (running()) {
+            Pause.until(System.nanoTime() + Math.min(untilNanos - System.nanoTime(), RECHECK_NANOS));
+        }
     }
 
     final void backOff() {
@@ -102,6 +106,13 @@ abstract class SideLoad {
         abandon();
         if (cause != null) {
             throw cause;
+        }
+    }
+
+    /** The trial is over, which may be sooner than was planned. */
+    final void end() {
+        if (running()) {
+            untilNanos = System.nanoTime();
         }
     }
 

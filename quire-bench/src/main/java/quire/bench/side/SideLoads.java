@@ -62,6 +62,7 @@ public final class SideLoads implements AutoCloseable {
 
     /** Waits for the operations under way. */
     public Map<String, SideResult> finish() {
+        loads.values().forEach(SideLoad::end);
         Map<String, SideResult> results = new TreeMap<>();
         loads.forEach((name, load) -> results.put(name, load.finish(patience)));
         return results;
