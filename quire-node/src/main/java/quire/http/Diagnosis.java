@@ -83,6 +83,10 @@ final class Diagnosis {
         if (row.hasLeader() && !leaderAtWork) {
             return "leader " + row.leader() + " is gone, and no other has been elected";
         }
+        List<Integer> full = inSync.stream().filter(survey::isFull).toList();
+        if (leaderAtWork && !full.isEmpty() && inSync.size() - full.size() < JournalRow.MIN_COPIES) {
+            return "no disk space on " + Phrases.of("node", full);
+        }
         Optional<String> ownAccount = (leaderAtWork ? Stream.of(row.leader()) : row.replicas().stream())
                 .flatMap(id -> Stream.ofNullable(survey.reports().get(id)))
                 .flatMap(report -> report.replica(row.id()).stream())
@@ -202,8 +206,13 @@ final class Diagnosis {
                     name + " has damage in " + Phrases.of("journal", unmended) + " that no other replica has mended");
         }
         if (report.engine().space() != Store.Space.ENOUGH) {
-            lesser.add("%s is short of disk space: %d MiB free"
-                    .formatted(name, report.storage().freeBytes() >> 20));
+            lesser.add("%s %s: %d MiB free"
+                    .formatted(
+                            name,
+                            survey.isFull(node.id())
+                                    ? "has a full disk, and takes no messages"
+                                    : "is short of disk space",
+                            report.storage().freeBytes() >> 20));
         }
     }
 }

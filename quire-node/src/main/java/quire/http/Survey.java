@@ -15,6 +15,7 @@ import quire.model.Address;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.storage.Store;
 
 /**
  * The controller's last word as this node has it, beside what each node says of itself now. The first is stale while
@@ -76,6 +77,10 @@ record Survey(
                 .flatMap(report -> report.replica(row.id()))
                 .map(ReplicaStatus::damage)
                 .orElse(Damage.NONE);
+    }
+
+    boolean isFull(int id) {
+        return reports.get(id) instanceof NodeReport report && report.engine().space() == Store.Space.FULL;
     }
 
     List<Integer> voters() {

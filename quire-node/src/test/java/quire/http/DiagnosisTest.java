@@ -46,4 +46,15 @@ class DiagnosisTest {
                 .extracting(ClusterReport.Journal::health)
                 .containsExactly(Health.UNAVAILABLE, Health.HEALTHY, Health.UNAVAILABLE);
     }
+
+    @Test
+    void oneFullDiskCostsACopyButTwoStopAJournal() {
+        Scene scene = new Scene(3).journal(1, 2, 3).fill(3);
+        assertThat(scene.diagnose().health()).isEqualTo(ClusterReport.Health.DEGRADED);
+
+        ClusterReport report = scene.fill(2).diagnose();
+
+        assertThat(report.health()).isEqualTo(ClusterReport.Health.UNAVAILABLE);
+        assertThat(report.problems().getFirst()).endsWith("no disk space on nodes 2, 3");
+    }
 }

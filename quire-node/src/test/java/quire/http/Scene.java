@@ -74,6 +74,21 @@ final class Scene {
         return this;
     }
 
+    Scene fill(int id) {
+        reports.computeIfPresent(id, (_, was) -> {
+            var engine = new BrokerStatus(
+                    Standing.SERVING,
+                    List.of(),
+                    Store.Space.FULL,
+                    List.of(),
+                    was.engine().counters(),
+                    List.of(),
+                    List.of());
+            return new NodeReport(id, 0, List.of(), engine, was.quorum(), was.storage());
+        });
+        return this;
+    }
+
     Survey survey() {
         return new Survey(new Topology(nodes, journals), CONTROLLERS, addresses, reports);
     }
