@@ -1,5 +1,5 @@
-# From a checkout:         bin/build && docker build -t quire -f deploy/Dockerfile dist/quire
-# From a release archive:  docker build -t quire -f deploy/Dockerfile .
+# From a checkout:         bin/build && docker build -t quire:0.1.0 -f deploy/Dockerfile dist/quire
+# From a release archive:  docker build -t quire:0.1.0 -f deploy/Dockerfile .
 FROM eclipse-temurin:25-jre
 COPY bin /opt/quire/bin
 COPY lib /opt/quire/lib

@@ -45,3 +45,52 @@ tests:
             exp_annotations:
               summary: a has 5% of its disk left.
               runbook: Full disk
+
+  - name: only the node whose flushes stay slow is named
+    interval: 1m
+    input_series:
+      - {series: 'quire_flush_latency_seconds_bucket{instance="a", le="0.2"}', values: 0x20}
+      - {series: 'quire_flush_latency_seconds_bucket{instance="a", le="0.3"}', values: 0+60x20}
+      - {series: 'quire_flush_latency_seconds_bucket{instance="a", le="+Inf"}', values: 0+60x20}
+      - {series: 'quire_flush_latency_seconds_bucket{instance="b", le="0.2"}', values: 0+60x20}
+      - {series: 'quire_flush_latency_seconds_bucket{instance="b", le="0.3"}', values: 0+60x20}
+      - {series: 'quire_flush_latency_seconds_bucket{instance="b", le="+Inf"}', values: 0+60x20}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: QuireSlowDisk, exp_alerts: []}
+      - eval_time: 15m
+        alertname: QuireSlowDisk
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations:
+              summary: One flush in a hundred on a takes over 299ms.
+              runbook: Lost node
+
+  - name: quick failovers are left alone, but one slow one is reported
+    interval: 1m
+    input_series:
+      - {series: 'quire_failover_seconds_bucket{le="10"}', values: 0 0 9 9 9 9 9}
+      - {series: 'quire_failover_seconds_bucket{le="15"}', values: 0 0 9 9 9 10 10}
+      - {series: 'quire_failover_seconds_bucket{le="+Inf"}', values: 0 0 9 9 9 10 10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: QuireSlowFailover, exp_alerts: []}
+      - eval_time: 6m
+        alertname: QuireSlowFailover
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: A journal was without a leader for up to 15s.
+              runbook: Lost quorum
+
+  - name: a rolling restart is no flapping, but a new leader every half minute is
+    interval: 1m
+    input_series:
+      - {series: 'quire_journal_epoch{instance="a", journal="1"}', values: 1 3 5 7 7x20}
+      - {series: 'quire_journal_epoch{instance="a", journal="2"}', values: 1+2x24}
+    alert_rule_test:
+      - eval_time: 14m
+        alertname: QuireLeadersFlapping
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: 1 journals keep changing leader.
+              runbook: Lost node
