@@ -98,17 +98,37 @@ final class StockReader implements AutoCloseable {
                     .forEach((partition, offset) ->
                             session.history.add(new OutOfRange(at, at, name, session.nameOf(partition), offset)));
             seekToStart(e.partitions());
+            skipWhatHasExpired();
         }
     }
 
+    /**
+     * The client reports one partition at a time. When thousands are expiring, each would be out of range again before its
+     * next fetch, and the reader would never get anywhere. The checker judges every start offset that is skipped to.
+     */
+    private void skipWhatHasExpired() {
+        startsOf(positions.keySet()).forEach((partition, start) -> {
+            if (start > positions.getOrDefault(partition, 0L)) {
+                seek(partition, start);
+            }
+        });
+    }
+
     private void seekToStart(Collection<TopicPartition> partitions) {
+        startsOf(partitions).forEach(this::seek);
+    }
+
+    private void seek(TopicPartition partition, long offset) {
+        consumer.seek(partition, offset);
+        positions.put(partition, offset);
+    }
+
+    private Map<TopicPartition, Long> startsOf(Collection<TopicPartition> partitions) {
         long askedAt = session.now();
         Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions, OFFSETS_LIMIT);
         long at = session.now();
-        starts.forEach((partition, start) -> {
-            session.history.add(new StartOffset(askedAt, at, name, session.nameOf(partition), start));
-            consumer.seek(partition, start);
-            positions.put(partition, start);
-        });
+        starts.forEach((partition, start) ->
+                session.history.add(new StartOffset(askedAt, at, name, session.nameOf(partition), start)));
+        return starts;
     }
 }
