@@ -4,6 +4,8 @@ The figures are from `bin/failover` on an eight-core virtual machine, with five 
 messages a second, unless they say otherwise. [docs/restarts.md](../docs/restarts.md) has later ones for 30 nodes, and
 [clients-that-come-early](clients-that-come-early.md) tells what changed in between.
 
+What a restart costs at peak load, and some of the ideas left untried here, are in [a later entry](a-restart-at-peak-load.md).
+
 ## A rolling restart
 Nodes follow each other every 3 to 5 s, so every process in the cluster is new. The stall, for each node restarted:
 
