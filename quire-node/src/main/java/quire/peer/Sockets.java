@@ -1,5 +1,6 @@
 package quire.peer;
 
+import java.util.concurrent.RejectedExecutionException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -118,7 +119,11 @@ public final class Sockets {
                             }
                         });
             };
-            loop.execute(connect);
+            try {
+loop.execute(connect);
+} catch (RejectedExecutionException _) {
+// The node stopped during the look-up, and nobody is left to tell.
+}
         });
         return result;
     }
