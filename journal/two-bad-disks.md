@@ -48,6 +48,10 @@ what it has flushed. Ratis renames and deletes under the reader, so a flaw must 
 Rewriting from memory would mend a snapshot, but not the open segment. So the voter restarts itself, which takes the
 tested path: repair, gate, catch-up. It can't vote meanwhile, so it waits until all the others can.
 
+**Found later,** when `BadDiskTest` failed once. A scrub that reads a segment while Ratis writes it can see a gap, and three such
+sightings in a row passed for damage, though each was at another place. A healthy voter then restarted its log. Repeated on two
+cores, the test failed 23 times in 60. Now it must be the same flaw all three times, and it failed in none of 60.
+
 ## A hole in the only copy
 
 Nobody can copy a log with a hole, so its journal never gets the second copy that a commit needs, and `accept-loss`

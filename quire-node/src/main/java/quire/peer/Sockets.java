@@ -1,6 +1,5 @@
 package quire.peer;
 
-import java.util.concurrent.RejectedExecutionException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -20,6 +19,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -120,10 +120,10 @@ public final class Sockets {
                         });
             };
             try {
-loop.execute(connect);
-} catch (RejectedExecutionException _) {
-// The node stopped during the look-up, and nobody is left to tell.
-}
+                loop.execute(connect);
+            } catch (RejectedExecutionException _) {
+                // The node stopped during the look-up, and nobody is left to tell.
+            }
         });
         return result;
     }

@@ -16,12 +16,13 @@ import org.slf4j.LoggerFactory;
 final class VoterScrub {
     private static final Logger LOG = LoggerFactory.getLogger(VoterScrub.class);
 
-    /** Ratis goes on appending, renaming and deleting under us, so a flaw counts only if it stays. */
+    /** Ratis goes on appending, renaming and deleting under us, so a flaw counts only if that same one stays. */
     private static final int SIGHTINGS = 3;
 
     private final Path directory;
     private final Duration interval;
     private Timestamp scrubbed = Timestamp.currentTime();
+    private Optional<String> lastFlaw = Optional.empty();
     private int sightings;
 
     VoterScrub(Path directory, Duration interval) {
@@ -36,7 +37,12 @@ final class VoterScrub {
         }
         Optional<String> flaw = look(flushed.get());
         scrubbed = Timestamp.currentTime();
-        sightings = flaw.isPresent() ? sightings + 1 : 0;
+        if (flaw.isEmpty()) {
+            sightings = 0;
+        } else {
+            sightings = flaw.equals(lastFlaw) ? sightings + 1 : 1;
+        }
+        lastFlaw = flaw;
         if (foundDamage()) {
             LOG.warn(
                     "The controller's files in {} are damaged: {}. They are mended as soon as all the other controllers"
@@ -66,7 +72,7 @@ final class VoterScrub {
         Snapshots snapshots = VoterDisk.snapshots(directory);
         LogEnd end = snapshots.latest();
         if (!end.isEmpty() && snapshots.read(end).isEmpty()) {
-            return Optional.of("a snapshot fails its checksum");
+            return Optional.of(snapshots.file(end).getFileName() + " fails its checksum");
         }
         Path current = VoterDisk.logDirectory(directory);
         for (SegmentFile segment : SegmentFile.list(current)) {
