@@ -23,10 +23,14 @@ Each row adds to the one before, and each figure is one rolling restart of all s
 | *That, with JDK 25's AOT cache; not kept* | 692 | 480 |
 | Catching up frees space, and gives way to the disk | 549, 635 | 255, 326 |
 | A leader feeds a backlog gently at first (0f0819b) | 518, 399 | 262, 361 |
-| The front end warms up (18a7981) | 532, 1,434, 778, 696 | 246, 295, 463, 336 |
-| That, with `-Xms1g -XX:+AlwaysPreTouch` | 709, 297, 412 | 335, 243, 316 |
+| The front end warms up (18a7981) | 532, 1,434, 778, 696, 877 | 246, 295, 463, 336, 332 |
+| That, with `-Xms1g -XX:+AlwaysPreTouch` | 709, 297, 412, 410, 469 | 335, 243, 316, 309, 288 |
+| *Three minutes with no restart at all* | 1,130 | |
 
-The last three rows can't be told apart by these figures. The evidence for each is that the kind of stall it aimed at became rare in the logs.
+The last three trials were at d92224e: one with the default heap, and two with it touched. Before them came the calm three minutes, in which the
+slowest write of a second took 90 ms at the median, and over 400 ms in one hiccup. So these machines can break the limit by themselves, and
+single figures can't tell the fourth, fifth and sixth rows apart. The evidence for those changes is that the kind of stall that each aimed at became rare
+in the logs. The touched heap always came later in a run than the default, so its lead is not proven either.
 
 ## 1. Leading while still catching up
 A journal went home as soon as its own replica was in sync. So a node led eight journals while it still copied six others at
@@ -56,7 +60,7 @@ leaders' recent entries, so each copied out 4 MiB for each journal in one turn o
 just before; we take it that it had yet to grow its buffers. That window now starts at 512 KiB and opens as the follower answers.
 
 ## 4. The first clients
-A node's first journals cost 250 to 400 ms, while it loaded about 240 classes and interpreted them. Now a node that starts into heavy
+A node's first journals cost 250 to 450 ms, while it loaded about 240 classes and interpreted them. Now a node that starts into heavy
 traffic serves 1,500 writes and reads to itself, through a second front end over a stand-in broker (`WarmUp`). That takes 1 to 3 s
 beside its catching up. Its first journals then mostly cost 170 to 250 ms. TLS and the leader's own code are still cold.
 
@@ -65,11 +69,12 @@ beside its catching up. Its first journals then mostly cost 170 to 250 ms. TLS a
 method profiles can't be worth much; we didn't try training it under load.
 
 ## What is left
-**The limit of 500 ms is met by most nodes' restarts, but not by every rolling restart, and the aim of 100 ms by none.**
+**The limit of 500 ms was met by four of five rolling restarts with a touched heap, and by none of five without, though by
+25 of those 30 nodes. The aim of 100 ms was met by none.**
 
-- A handover is still four waits in a row, which here makes 120 to 330 ms.
+- A handover is still four waits in a row, which here makes 120 to 390 ms.
 - In the 1,434 ms, a node that was standing in lost up to 0.95 of a core to its host. At that moment its heap grew from 0.3 to 1.4 GB,
   with ten collections a second. A heap that is touched beforehand avoids the growing, and the runbook now advises it. It isn't
   the default, since an [idle node](giving-memory-back.md) should give its memory back.
 - The 532 ms came while the restarted node wasn't even listening. The 696 and 709 ms came with all nodes' commits at their usual speed, and
-  only some load machines saw them. We haven't explained these.
+  only some load machines saw them. We haven't explained these, nor looked into the 778 and 877 ms.
