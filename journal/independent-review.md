@@ -1,8 +1,9 @@
 # An independent check of the promises
 
 Done by someone who wrote neither the broker nor the fault test: list what the design, the interface and the documents
-promise, see whether the checker would notice each being broken, and then run it. It was done twice. The
+promise, see whether the checker would notice each being broken, and then run it. It was done three times. The
 [second review](#the-second-review) followed segment reuse, the faster restart, pipelined catch-up and balancing by load.
+The [third](#the-third-review) is of the release, and shows memory, open files and disk use levelling off.
 
 ## The promises against the checker
 
@@ -11,11 +12,11 @@ promise, see whether the checker would notice each being broken, and then run it
 | Flushed on at least two nodes | **Gap.** When all flushes hang, the leader's does too, so a follower that acknowledges early is hardly exposed: three `POWER_CUT_ALL_MID_FLUSH` showed that planted bug on 2 offsets. Three of the new `POWER_CUT_ALL_ONE_DISK_LOST` gave 1,043 sightings. |
 | Order, no gaps or duplicates, nothing uncommitted or changed, retention | Covered. |
 | Latest and start offsets, "out of range", "no such topic", leader epochs, group offsets, refusals | Covered, with a **gap**: a probe that no node ever answered passed every check, and one had once used a version that the broker doesn't speak. That now fails the run. |
-| Metadata lists who is truly in sync | **Gap**, closed for a killed node. Not checked for one that is catching up. |
+| Metadata lists who is truly in sync | **Gap**, closed for a killed node, and in the third review for one that is catching up, with readiness and `safe-to-stop`. |
 | Writes resume in 10 s, or 60 s; SIGTERM; a returning node catches up before it votes or answers | Covered. |
 | Safety doesn't rest on clocks | Only by hand, below. |
-| Offsets by timestamp, DeleteRecords, deleted and reused topic names | **Gap**, closed in the second review by `--thorough`. |
-| Authentication, quotas, group offsets of a reused name, `accept-loss` | Not in the recorded workload, so not checked under random faults. |
+| Offsets by timestamp, DeleteRecords, deleted and reused topic names | **Gap**, closed in the second review by `--thorough`; for a reused name's group offsets, in the third. |
+| Authentication, quotas, `accept-loss`, `retention.bytes`, `safe-to-stop` beside damage | Not in the recorded workload, so not checked under random faults. |
 | Flat cost, quick restarts, quiet tenants | Benchmarks, not this test. |
 
 ## Separate machines
@@ -126,3 +127,108 @@ mirrored because a follower is now asked first, and the generator's matching of 
 - If a topic is deleted while a group's shard is loading, its offsets may stay in the shard until the next load.
   `CommittedOffsetsTest` shows that they are not served.
 - The review had at most seven nodes, no overload and no clock jumps.
+
+## The third review
+Of `844615a`. It found one leak, one flaw in the test itself, and [one failure that is unexplained](#campaigns).
+
+### Half an hour on separate machines
+Five two-core virtual machines, all controllers, with `-Xmx384m`, and the clients on a sixth with four cores:
+
+```
+bin/faults record --bootstrap NODES --seconds 1860 --thorough --partitions 2500 --steady-partitions 100 \
+  --quiet-retention-ms 180000 history.jsonl
+quire bench --bootstrap NODES --partitions 5000 --rate 10000 --duration 1860s --hot-retention 10s --quiet-retention 120s \
+  --connections 16 --hot-clients 4 --threads 2 --groups 20 --producer-churn 20 --request-timeout 3s --seed 201
+```
+
+A third client created and deleted 75 topics a second. That, the small heap and the short retention bring the broker to its
+bounds early: on producers, on deleted names, and on the controllers' log. Only the recorder's one new topic a second is unbounded.
+
+There were 46 faults, drawn at random, one node at a time: 15 power cuts (5 repeated while starting), 7 kills (4 repeated),
+7 clean restarts, 6 pauses and 11 network cuts. **Every promise was kept**, over 4,048,146 acknowledged writes and 15.1 M
+messages read, and the longest stall was 3.2 s. The bench verified all its 18,691,865 messages, with a longest stall of 5.1 s.
+Each SIGTERM exited 0 within 1.9 s, and no node logged an error.
+
+Two nodes were paused and cut off, but never restarted. Each cell gives both, from the end of the first minute:
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+|---|---|---|---|---|---|---|
+| Live heap, mean, MiB | 48, 53 | 62, 62 | 65, 64 | 66, 63 | 68, 68 | 68, 65 |
+| Resident memory, highest, MiB | 428, 442 | 474, 484 | 494, 513 | 497, 491 | 505, 526 | 502, 510 |
+| Direct memory, highest, MiB | 62, 66 | 70, 66 | 66, 66 | 66, 66 | 66, 66 | 67, 67 |
+| Threads, highest | 61, 61 | 61, 66 | 65, 61 | 62, 63 | 65, 62 | 62, 62 |
+| Open files and sockets, highest | 240, 236 | 227, 230 | 228, 227 | 232, 229 | 240, 232 | 240, 237 |
+| … sockets between nodes | 15, 14 | 14, 15 | 16, 14 | 15, 13 | 15, 13 | 16, 13 |
+| … the store's files | 53, 52 | 54, 54 | 54, 51 | 55, 51 | 62, 53 | 66, 59 |
+| Disk, mean, MiB | 316, 314 | 394, 359 | 358, 391 | 356, 437 | 370, 434 | 376, 442 |
+| … segments and spares | 195, 195 | 230, 192 | 188, 223 | 188, 260 | 195, 260 | 192, 260 |
+| … sorted files | 78, 76 | 99, 103 | 101, 101 | 99, 108 | 102, 102 | 111, 111 |
+| … indexes and tables of contents | 4, 4 | 5, 5 | 5, 5 | 5, 5 | 5, 5 | 5, 5 |
+| … checkpoints | 12, 12 | 28, 27 | 31, 31 | 33, 32 | 33, 33 | 32, 32 |
+| … the controller's log and snapshots | 2, 2 | 4, 4 | 3, 3 | 3, 3 | 5, 4 | 4, 4 |
+
+**They level off**, while the cluster took about 21 GB. The live heap was measured by forcing a collection, each minute on the
+first node and every five on the second. The restarted nodes stayed under 69 MiB live, 564 MiB resident, 241 open files and 592 MiB of disk.
+
+- The heap's last 1 to 3 MiB came with 900 more topics; class histograms show those, and byte arrays, and nothing else of size.
+- The second node's step of 65 MiB is one more spare segment. Spares are limited to 14, and went when the load ended.
+- The store's open files rose by 7 to 13 at the end: small sorted files, three descriptors each, that wait until there are
+  [eight of a size](../docs/storage.md#freeing-space). This run didn't show those being merged, nor reach the bound on dead bytes.
+
+### The leak
+A rehearsal at `57a1ff3`, with 44 faults, was as level but for one series. Sockets between nodes went from 15 to 22 and 24,
+and stayed there when the load ended. One node held connections that its peer no longer had. When two nodes dial at once, each
+only reads one of the connections, so when the other end vanished in a cut, nothing ever showed it. This probably explains
+part of the second review's 238 to 267. `26033f4` has the kernel probe idle connections; the table above is with that.
+
+### The rehearsal failed its check
+It reported 72,953 messages as lost, since the final read had not finished 1,964 partitions in its 90 s. The stock consumer
+reports "out of range" for one partition at a time, and the reader handled 120 a second while 2,400 partitions were expiring
+under it, so most were out of range again before their next fetch. Nothing else was broken, but the messages had expired by the
+time we knew, so **that run proves nothing about them**.
+
+Since `d92224e` the reader then asks for all its start offsets at once, records them for the checker to judge, and skips only to
+those. Another person checked that this is as strict. No limit or wait was changed, and the recorder's options are the same.
+The final run had new seeds, and three times the topic churn, from its start.
+
+### New checks
+Each caught a bug planted for it, but for readiness, where none was tried.
+
+- `RETURN_CUT_OFF` holds a node in catch-up. It must not be listed in sync, be ready, or be counted on by `safe-to-stop`.
+- With `--thorough`, a group commits to the topic that keeps being recreated, and must never read an earlier life's offset.
+
+With `--thorough` the swept partitions are also read every minute, or short retention would remove their messages unread.
+
+### Campaigns
+Each was a five-node cluster with `--thorough` and a new seed, alone on one of those machines. There were 123 faults in 18 campaigns,
+with each of the 41 kinds three times. The longest stall was 5.2 s, and 20.3 s after a lost quorum. The simulator passed 9,000 new seeds.
+
+**One campaign broke `NOTHING_LOST`, and we don't know why.** It ran on two cores:
+
+```
+bin/faults --thorough --seed 8212 --faults 5 \
+  --kinds POWER_CUT,POWER_CUT_ALL,POWER_CUT_ALL_MID_FLUSH,POWER_CUT_ALL_ONE_DISK_LOST,POWER_CUT_ALL_AFTER_COPY
+```
+
+During `POWER_CUT_ALL_AFTER_COPY`, ten messages were acknowledged on each of the recreated topic's three partitions. After the restart
+on copied files, the latest offset of each was 10. The power then went, while a stock consumer was reading them. It got one partition before
+the cut and one after, but nothing of the third in over three minutes, and no exception. No node logged a warning, and every other partition was
+read to its end. Nothing else had asked about that partition, and the disks were deleted with the run. So the history can't tell
+whether the messages were lost, the broker left a fetch unserved, or the client was stuck.
+
+We tried to reproduce it with 17 recreated topics in place of one, keeping the consumers' logs: 42 more faults of that kind, and the
+same seed once. No reader got stuck, and every promise was kept. That doesn't clear it. Reading the fetch path and the checkpoints found no cause.
+
+### Tests that others changed
+We read every change to an existing test from `57a1ff3` to `844615a`. None is less strict. Most follow a renaming, or add cases.
+
+- `STRAGGLER` is stricter: the straggler itself must be relieved, where any node's relief used to pass.
+- Two new tests changed with the behaviour that they test. An overlong topic name in a fetch now closes the connection. A failover
+  after idleness must now be timed to within 300 ms, where it used to go uncounted; its idle time fell from 2 minutes to 20 s.
+
+### Left open
+- The ten unread messages above.
+- One of the bench's 37,200 short-lived producers took 12.3 s to get an id and write. It tries nodes blindly, with 3 s for each, which
+  would explain it, but we didn't trace it. The checker times only producers that were already running.
+- A restarted node was ready after 10 to 15 s, and twice after 37 s, when it had been restarted four times or more in a few minutes.
+- No fault of the half hour took a quorum away; the campaigns did that. There were five nodes, no overload and no clock jumps.
