@@ -41,6 +41,7 @@ final class RebornTopic {
     private final Admin admin;
     private final String name;
     private final List<TopicPartition> partitions;
+    private volatile boolean isReading;
     private int life;
     private int groupsAbandoned;
 
@@ -77,10 +78,17 @@ final class RebornTopic {
         deleteSomeRecords(partitions.getFirst());
         rest();
         readOffset(group);
+        isReading = true;
         try (var reader = new StockReader(session, Read.FINAL_READER, partitions)) {
             reader.readToEnd(() -> true);
         }
+        isReading = false;
         delete(id.get());
+    }
+
+    /** Those of a life whose reader hasn't finished. A fresh reader shows whether the data or that client is at fault. */
+    List<TopicPartition> unread() {
+        return isReading ? partitions : List.of();
     }
 
     /** A slow commit may have left an attempt in flight, which could rightly reach the name's next holder. */

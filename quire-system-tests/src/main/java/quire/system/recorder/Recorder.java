@@ -40,6 +40,7 @@ public final class Recorder implements AutoCloseable {
     private final Session session;
     private final Admin admin;
     private final Topics topics;
+    private final RebornTopic reborn;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
     private final Map<String, List<GroupMember>> groups = new HashMap<>();
     private final Map<String, List<Probe>> probesByQuestion = new HashMap<>();
@@ -49,12 +50,13 @@ public final class Recorder implements AutoCloseable {
         session = new Session(bootstrap, history);
         admin = Admin.create(session.clientSettings("admin"));
         topics = new Topics(session, admin, workload);
+        reborn = new RebornTopic(session, admin, "reborn." + topics.run);
         startWriters(workload);
         session.spawn("topic-maker", () -> session.every(Duration.ofSeconds(1), topics::createAnother));
         session.spawn("tail", this::followTails);
         session.spawn("backlog", () -> session.every(Duration.ofSeconds(2), this::rereadBacklog));
         if (workload.thorough) {
-            var reborn = new RebornTopic(session, admin, "reborn." + topics.run);
+
             session.spawn("reborn", () -> session.every(Duration.ZERO, reborn::liveOnce));
             session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
         }
@@ -86,6 +88,7 @@ public final class Recorder implements AutoCloseable {
         session.stop(RECOVERY_LIMIT.multipliedBy(2));
         checkThatProbesWereAnswered();
         chunks(topics.all()).parallelStream().forEach(this::readFinally);
+        chunks(reborn.unread()).forEach(this::readFinally);
         session.history.add(new Finished(session.now()));
     }
 
