@@ -80,6 +80,7 @@ dying, reach it at about 250,000 msgs/s. Probes of 5 s pass at up to 364,000, an
 **It didn't raise the standard workload's sustained rate.** The searches gave a median of 168,302 against the baseline's
 216,681. Probes now pass at 320,000, so a search overshoots much further, and its holds then step down through the
 aftermath. Whether deleting segments would recover from such an overload sooner than keeping them, we haven't measured.
+With probes longer than the retention, [the two are level](../docs/performance.md#thirty-nodes-on-one-machine), on a fifth less CPU.
 
 **Found later,** by `RetentionTest` on two cores, which waited 60 s in vain for its space. A log that fell quiet just after
 taking a 40 MB spare never filled that file, so it kept the expired data in the rest. A quiet log now closes such a segment

@@ -271,7 +271,7 @@ def calm(cluster, load, options):
         survey = cluster.survey()
         return {"nodes taken for dead": max(logged(r"Node \d+ is down")),
                 "changes of controller": sum(logged("now the active controller")),
-                "in-sync changes, over all replicas": sum(
+                "in-sync changes": sum(
                     counters(survey, node)["inSyncChanges"] for node in cluster.nodes()),
                 "leaders moved": sum(journal["epoch"] for journal in survey["journals"])}
 
