@@ -39,9 +39,18 @@ read only 50 to 70 MB/s. There were four causes.
 **What went wrong.** Linking `posix_fadvise` loads nearly 300 classes, and at first did so just as the first crowd arrived. A node
 now does it once it holds 128 MiB.
 
-**Changed later.** One to two seconds in line broke a consumer's `fetch.max.wait.ms`, and with it any request timeout set just
-above that. A fetch now leaves the line in the last quarter of its own wait. At the usual
-500 ms, a starved crowd asks about three times as often as it did when these figures were taken.
+**Tried later, and taken out again.** One to two seconds in line is longer than a consumer's `fetch.max.wait.ms`. So `b6dd869` had a fetch
+leave the line within its own wait, and at the usual 500 ms a starved crowd asked three times as often. The producers paid for that. These are
+the medians, and the worst, of their quiet p99 beside a crowd, in clusters that took turns on the same machines:
+
+| | crowds | within its own wait | one to two seconds |
+|---|---|---|---|
+| Four cores, ms | 12 | 69, 120 | 39, 155 |
+| … as a multiple of calm | | 3.8, 6.5 | 2.1, 6.4 |
+| Eight cores, ms | 3 | 36, 48 | 26, 28 |
+| … as a multiple of calm | | 2.0, 2.8 | 2.0, 2.5 |
+
+A late fetch is no wrong answer, and two seconds is within the request timeout that we advise, so the longer wait stays.
 
 **What is left** is the first second of a node's first crowd, with a p99 of 150 ms or more where later crowds cause 20 to
 50. The fetch path's compiled code has never seen a disk read, so the JVM throws it away just then. Forbidding such

@@ -123,30 +123,6 @@ class FetchTest {
     }
 
     @Test
-    void aFetchWaitsInLineNoLongerThanItAskedTo() {
-        write(producer, ORDERS, 0, batch("old"));
-        var slowDisk = new CompletableFuture<Boolean>();
-        node.broker.readsFromDisk = true;
-        node.broker.diskTurn = slowDisk;
-        List<RawClient> crowd =
-                Stream.generate(() -> new RawClient(node.port)).limit(40).toList();
-        crowd.forEach(member -> member.send(fetch(topic, 0)));
-        await("some have no memory to read into", () -> node.stats().parkedFetches() > 20);
-
-        // The patient crowd must outlast all three.
-        for (int i = 0; i < 3; i++) {
-            assertThat(values(consumer.call(fetch(topic, 0).setMaxWaitMs(5), FetchResponseData.class)))
-                    .isEmpty();
-        }
-        slowDisk.complete(true);
-
-        assertThat(crowd)
-                .allSatisfy(member -> assertThat(values(member.receive(FetchResponseData.class)))
-                        .containsExactly("old"));
-        crowd.forEach(RawClient::close);
-    }
-
-    @Test
     void anIncrementalFetchLooksOnlyAtWhatChanged() {
         int session = openSession(5000);
         long lookups = node.broker.leadershipLookups.get();

@@ -21,8 +21,11 @@ final class Poll implements Runnable {
     private static final int HURRIED_WAIT_MILLIS = 5;
     /** Slows a client that we have no memory to serve. */
     private static final int BACKOFF_MILLIS = 50;
-    /** The longest that such a client waits in line for memory to read into. */
-    private static final int MAX_STARVED_MILLIS = 2000;
+    /**
+     * How long a fetch waits in line for memory to read into, at random up to twice this. If it were sent away soon, or
+     * with all the rest of a crowd, their retries would swamp the node.
+     */
+    private static final int STARVED_MILLIS = 1000;
 
     private enum State {
         LOOKING,
@@ -42,7 +45,6 @@ final class Poll implements Runnable {
     private final boolean keepCursors;
     private final int minBytes;
     private final int maxWaitMillis;
-    private final int starvedMillis;
     private final Harvest harvest;
     private final Draft draft;
     private final Alarms.Alarm deadline = new Alarms.Alarm(this::expire);
@@ -69,7 +71,6 @@ final class Poll implements Runnable {
         loop = exchange.loop();
         minBytes = request.minBytes();
         maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
-        starvedMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : MAX_STARVED_MILLIS);
         due = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
         harvest = new Harvest(loop, request.maxBytes());
         draft = new Draft(session, harvest, full);
@@ -137,9 +138,8 @@ final class Poll implements Runnable {
     private void waitForMemory() {
         if (placeInLine == null) {
             placeInLine = this::onMemory;
-            if (!deadlineSet) {
-                // If it were sent away soon, or with all the rest of a crowd, their retries would swamp the node.
-                setDeadline(starvedMillis - ThreadLocalRandom.current().nextInt(1 + starvedMillis / 4));
+            if (!hurried) {
+                setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
             }
         }
         loop.replies().joinLine(placeInLine);
