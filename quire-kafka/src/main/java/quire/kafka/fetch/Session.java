@@ -31,6 +31,8 @@ final class Session implements Endpoint {
     /** A full fetch that adds more cursors than this asks the allowance before it makes them. */
     private static final int LARGE_GROWTH = 1000;
 
+    private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
+
     final Directory directory;
     final Watches watches;
     private final CursorAllowance allowance;
@@ -41,6 +43,7 @@ final class Session implements Endpoint {
 
     private int id = FetchMetadata.INVALID_SESSION_ID;
     private int expectedEpoch;
+    private boolean usesTopicIds;
     private int generation;
     private int borrowedCursors;
 
@@ -59,7 +62,8 @@ final class Session implements Endpoint {
         exchange.releaseRequest();
         int epoch = request.sessionEpoch();
         boolean full = epoch == FetchMetadata.INITIAL_EPOCH || epoch == FetchMetadata.FINAL_EPOCH;
-        Errors refusal = full ? Errors.NONE : checkContinuation(request);
+        boolean hasTopicIds = exchange.version() >= FIRST_VERSION_WITH_TOPIC_IDS;
+        Errors refusal = full ? Errors.NONE : checkContinuation(request, hasTopicIds);
         if (refusal != Errors.NONE) {
             exchange.reply(new FetchResponseData().setErrorCode(refusal.code()));
             return;
@@ -73,6 +77,7 @@ final class Session implements Endpoint {
             return;
         }
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
+        usesTopicIds = hasTopicIds;
         boolean affordable = settleBorrowing();
         if (!affordable && !full) {
             clear();
@@ -99,9 +104,13 @@ final class Session implements Endpoint {
         return count;
     }
 
-    private Errors checkContinuation(FetchRequestData request) {
+    private Errors checkContinuation(FetchRequestData request, boolean hasTopicIds) {
         if (id == FetchMetadata.INVALID_SESSION_ID || request.sessionId() != id) {
             return Errors.FETCH_SESSION_ID_NOT_FOUND;
+        }
+        // Its cursors know only a name or only an id, and a client silently ignores records that come under neither.
+        if (hasTopicIds != usesTopicIds) {
+            return Errors.FETCH_SESSION_TOPIC_ID_ERROR;
         }
         return request.sessionEpoch() == expectedEpoch ? Errors.NONE : Errors.INVALID_FETCH_SESSION_EPOCH;
     }

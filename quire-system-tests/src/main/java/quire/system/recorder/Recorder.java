@@ -56,7 +56,6 @@ public final class Recorder implements AutoCloseable {
         session.spawn("tail", this::followTails);
         session.spawn("backlog", () -> session.every(Duration.ofSeconds(2), this::rereadBacklog));
         if (workload.thorough) {
-
             session.spawn("reborn", () -> session.every(Duration.ZERO, reborn::liveOnce));
             session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
         }
