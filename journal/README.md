@@ -82,3 +82,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [unscrubbed-checkpoints](unscrubbed-checkpoints.md): silent damage cost a node its whole store at the next restart
 - [two-bad-disks](two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended
+- [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition

@@ -78,3 +78,6 @@ method profiles can't be worth much; we didn't try training it under load.
   the default, since an [idle node](giving-memory-back.md) should give its memory back.
 - The 532 ms came while the restarted node wasn't even listening. The 696 and 709 ms came with all nodes' commits at their usual speed, and
   only some load machines saw them. We haven't explained these, nor looked into the 778 and 877 ms.
+
+**On thirty machines** at the full rate, with the touched heap, one rolling restart then stalled writes for 2.1 s at worst, where it had been 4.3 and 5.2.
+The median node's turn cost 0.70 s, and a calm second's slowest write already took 0.36. The longest waits came as nodes returned; we didn't trace them.
