@@ -227,6 +227,12 @@ We read every change to an existing test from `57a1ff3` to `844615a`. None is le
 - Two new tests changed with the behaviour that they test. An overlong topic name in a fetch now closes the connection. A failover
   after idleness must now be timed to within 300 ms, where it used to go uncounted; its idle time fell from 2 minutes to 20 s.
 
+### After the last fix
+Repeated at `68b19ea` by another reader, who also read that fix and the one other change since.
+
+There were 150 faults in 13 campaigns, with each of the 41 kinds three times or more, and no promise was broken. The longest stall was 3.6 s, and
+22.3 s after a lost quorum. Seed 8212 passed, but it had done so once before the fix too.
+
 ### Left open
 - That the ten unread messages were that bug's doing is an inference. An unexpected exception in a disk read would look the same, since it isn't logged.
 - One of the bench's 37,200 short-lived producers took 12.3 s to get an id and write. It tries nodes blindly, with 3 s for each, which

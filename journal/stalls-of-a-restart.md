@@ -71,13 +71,13 @@ altogether. The balancer then evened out the survivors, which moved up to eight 
 Journals now [have homes](balancing-leaders.md#homes), and it doesn't.
 
 ## The aims that 30 nodes still miss
-**A rolling restart: 118 ms for a node, and 215 ms for all 30, against 100.** A handover is four waits in a row: the old leader's last commit, the
+**A rolling restart: 120 ms for a node, and 231 ms for all 30, against 100,** at 70% of the sustained rate. A handover is four waits in a row: the old leader's last commit, the
 controller's, the new epoch's, and then the write's own. The slowest of ten journals counts, twice for each node. The worst
 of an earlier run were nearly all a node's first journals after its start, when it loads and links about 250 classes on the way to its first
-acknowledgement. One `switch` that mixed enum constants with patterns was slow to link, and was rewritten. Not
-tried: admitting writes before the new epoch has committed, and rehearsing the front end at start-up.
+acknowledgement. One `switch` that mixed enum constants with patterns was slow to link, and was rewritten. The front end
+now [warms up](a-restart-at-peak-load.md) at start-up. Not tried: admitting writes before the new epoch has committed.
 
-**A pause or a cut: 1.6 to 1.7 s against 1.5.** That is the 1.5 s of silence, which we keep for the reason above.
+**A pause or a cut: 1.6 to 1.8 s against 1.5.** That is the 1.5 s of silence, which we keep for the reason above.
 
 **A cut that stalled the generator for all its 10 s** was seen once on separate machines. Forty cuts on one machine didn't
 repeat it, with the generator's lookups rewritten meanwhile. A journal with only two replicas in sync would do just that,
