@@ -233,6 +233,10 @@ Repeated at `68b19ea` by another reader, who also read that fix and the one othe
 There were 150 faults in 13 campaigns, with each of the 41 kinds three times or more, and no promise was broken. The longest stall was 3.6 s, and
 22.3 s after a lost quorum. Seed 8212 passed, but it had done so once before the fix too.
 
+The half hour on separate machines was repeated too, with new seeds and about 45 faults. Every promise was kept over 4,039,562 acknowledged writes, with a
+longest stall of 3.3 s. The bench verified all 18,403,137 messages; its longest stall was 5.9 s, and one new producer took 10.4 s to write. Over the last
+twenty minutes the two nodes that never restarted had means of 62 to 68 MiB of live heap, 457 to 484 MiB resident, 216 to 225 open files and 365 to 434 MiB of disk.
+
 ### Left open
 - That the ten unread messages were that bug's doing is an inference. An unexpected exception in a disk read would look the same, since it isn't logged.
 - One of the bench's 37,200 short-lived producers took 12.3 s to get an id and write. It tries nodes blindly, with 3 s for each, which
