@@ -30,6 +30,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 
 ## Clients, groups and tenants
 
+- [request-order](request-order.md): which of a connection's requests may run together
 - [fetch-sessions-per-connection](fetch-sessions-per-connection.md): long polls on 150,000 mostly idle partitions
 - [front-end-memory](front-end-memory.md): whom the front end pauses when memory runs short
 - [producers-that-start-anywhere](producers-that-start-anywhere.md): when a producer needn't start at sequence 0

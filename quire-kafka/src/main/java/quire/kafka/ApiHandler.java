@@ -8,9 +8,10 @@ import org.apache.kafka.common.protocol.ApiMessage;
 /**
  * Serves one Kafka API. The server advertises it, parses its requests and keeps its replies in order.
  *
- * <p>A connection's requests reach their handlers in order, without waiting for earlier ones to be answered. Small ones
- * arrive on an event loop, so a handler must neither block nor work for long. If it throws, or its future fails, the
- * client gets the Kafka error that matches the exception.
+ * <p>A request reaches its handler once its connection's earlier ones have finished, so it must have taken effect by the
+ * time that its future completes. Only OffsetCommit requests follow each other at once, and their handler keeps their
+ * order. Small requests arrive on an event loop, so a handler must neither block nor work for long. If it throws, or its
+ * future fails, the client gets the Kafka error that matches the exception.
  *
  * @param maxFrameBytes a larger request closes its connection unread. Parsing can take 40 times a frame's size.
  */

@@ -10,13 +10,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.callback.NameCallback;
+import javax.security.auth.callback.PasswordCallback;
+import javax.security.sasl.SaslClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.security.scram.internals.ScramMechanism;
+import org.apache.kafka.common.security.scram.internals.ScramSaslClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +106,52 @@ class LoginTest {
                     .containsExactly(Errors.SASL_AUTHENTICATION_FAILED);
             assertThat(client.isClosedByServer()).isTrue();
         }
+    }
+
+    @Test
+    void afterTheFirstVersionOfTheHandshakeTheLoginIsSentBare() throws Exception {
+        String mechanism = "SCRAM-SHA-512";
+        SaslClient scram = new ScramSaslClient(ScramMechanism.forMechanismName(mechanism), callbacks -> {
+            for (Callback callback : callbacks) {
+                switch (callback) {
+                    case NameCallback name -> name.setName("acme");
+                    case PasswordCallback password -> password.setPassword(PASSWORD.toCharArray());
+                    default -> {}
+                }
+            }
+        });
+        try (RawClient client = node.connect()) {
+            client.send(new SaslHandshakeRequestData().setMechanism(mechanism), 0);
+            assertThat(client.receive(SaslHandshakeResponseData.class).errorCode())
+                    .isZero();
+            byte[] token = scram.evaluateChallenge(new byte[0]);
+            while (!scram.isComplete()) {
+                client.write(bare(token));
+                token = scram.evaluateChallenge(client.receiveFrame().array());
+            }
+            assertThat(client.call(new MetadataRequestData(), MetadataResponseData.class)
+                            .brokers())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void aWrongPasswordSentBareClosesTheConnection() {
+        try (RawClient client = node.connect()) {
+            client.send(new SaslHandshakeRequestData().setMechanism("PLAIN"), 0);
+            assertThat(client.receive(SaslHandshakeResponseData.class).errorCode())
+                    .isZero();
+            client.write(bare("\0acme\0wrong".getBytes(UTF_8)));
+            client.send(new MetadataRequestData());
+            assertThat(client.isClosedByServer()).isTrue();
+        }
+    }
+
+    private static byte[] bare(byte[] token) {
+        return ByteBuffer.allocate(4 + token.length)
+                .putInt(token.length)
+                .put(token)
+                .array();
     }
 
     @Test

@@ -24,6 +24,7 @@ final class RawClient implements AutoCloseable {
     private final Socket socket;
     private final Queue<RequestHeader> awaited = new ArrayDeque<>();
     private int correlationId;
+    private long bytesWritten;
 
     RawClient(int port) {
         this(port, SocketFactory.getDefault());
@@ -72,9 +73,14 @@ final class RawClient implements AutoCloseable {
     void write(byte[] bytes) {
         try {
             socket.getOutputStream().write(bytes);
+            bytesWritten += bytes.length;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    long bytesWritten() {
+        return bytesWritten;
     }
 
     <R extends ApiMessage> R receive(Class<R> type) {

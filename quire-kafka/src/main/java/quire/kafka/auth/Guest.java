@@ -11,6 +11,7 @@ import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
 import quire.kafka.net.Codec;
@@ -38,6 +39,7 @@ final class Guest implements Visitor {
     private @Nullable Login login;
     private Caller caller = Caller.NOBODY;
     private int secondsWaited;
+    private boolean bare;
     private boolean gone;
 
     Guest(Lobby lobby, InetAddress from, ConnectionAllowance allowance) {
@@ -62,6 +64,11 @@ final class Guest implements Visitor {
     }
 
     @Override
+    public boolean sendsBareSasl() {
+        return bare && login == null;
+    }
+
+    @Override
     public boolean mustLeave() {
         return login == null ? ++secondsWaited > SECONDS_TO_LOG_IN : !lobby.logins.isCurrent(login);
     }
@@ -82,8 +89,6 @@ final class Guest implements Visitor {
         Errors error = Errors.NONE;
         if (conversation != null || login != null) {
             error = Errors.ILLEGAL_SASL_STATE;
-        } else if (exchange.version() == 0) {
-            error = Errors.UNSUPPORTED_VERSION;
         } else if (!MECHANISMS.contains(mechanism)) {
             error = Errors.UNSUPPORTED_SASL_MECHANISM;
         } else if (mechanism.equals(PLAIN)) {
@@ -92,6 +97,7 @@ final class Guest implements Visitor {
             conversation = new ScramConversation(
                     mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, lobby.logins, from);
         }
+        bare = error == Errors.NONE && exchange.version() == 0;
         exchange.reply(
                 new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
         if (error != Errors.NONE) {
@@ -102,10 +108,11 @@ final class Guest implements Visitor {
 
     /** SaslAuthenticate. */
     void prove(Exchange exchange, ByteBuffer body) {
-        String message = new String(
-                Codec.parse(new SaslAuthenticateRequestData(), body, exchange.version())
-                        .authBytes(),
-                UTF_8);
+        byte[] token = sendsBareSasl()
+                ? Utils.toArray(body)
+                : Codec.parse(new SaslAuthenticateRequestData(), body, exchange.version())
+                        .authBytes();
+        String message = new String(token, UTF_8);
         Conversation current = conversation;
         exchange.holdOthersBack();
         if (current == null) {
@@ -122,10 +129,11 @@ final class Guest implements Visitor {
             case Conversation.Challenge(byte[] bytes) -> goOn(exchange, bytes);
             case Conversation.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(exchange, bytes);
             case Conversation.Refused(var verdict)
-            when verdict == Logins.Verdict.WRONG ->
+            when verdict == Logins.Verdict.WRONG && !bare ->
                 refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "Wrong login or password.");
             default -> {
-                // Clients give up for good after an error, but try again after a close, and these refusals pass.
+                // Clients give up for good after an error, but try again after a close, and these refusals pass. A bare
+                // login has no way to carry an error.
                 exchange.finishWithoutReply();
                 exchange.dismissClient();
             }
@@ -149,8 +157,13 @@ final class Guest implements Visitor {
         return true;
     }
 
-    private static void goOn(Exchange exchange, byte[] bytes) {
-        exchange.reply(new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(bytes));
+    private void goOn(Exchange exchange, byte[] bytes) {
+        if (bare) {
+            exchange.replyBare(bytes);
+        } else {
+            exchange.reply(
+                    new SaslAuthenticateResponseData().setErrorMessage(null).setAuthBytes(bytes));
+        }
         exchange.letOthersStart();
     }
 

@@ -41,7 +41,6 @@ public final class Lobby implements Visitor.Reception {
         this.tls = tls;
         this.logins = new Logins(tls, tenants);
         this.accounts = accounts;
-        // Version 0 is refused, but librdkafka won't use version 1 unless both are advertised.
         Route handshake = login(
                 ApiKeys.SASL_HANDSHAKE, (exchange, body) -> guestOf(exchange).choose(exchange, body));
         Route authenticate = login(

@@ -17,8 +17,6 @@ import quire.kafka.net.Loop;
 final class Poll implements Runnable {
     /** A client that has silently gone is noticed only when its fetch is answered. */
     private static final int MAX_WAIT_MILLIS = 300_000;
-    /** Time for news that is already on its way, when a later reply is waiting for this one. */
-    private static final int HURRIED_WAIT_MILLIS = 5;
     /** Slows a client that we have no memory to serve. */
     private static final int BACKOFF_MILLIS = 50;
     /**
@@ -94,11 +92,11 @@ final class Poll implements Runnable {
         }
     }
 
-    /** A later reply is waiting for this one. */
+    /** A later request is waiting for this one. */
     void hurry() {
         if (!hurried) {
             hurried = true;
-            setDeadline(HURRIED_WAIT_MILLIS);
+            loop.execute(this::expire);
         }
     }
 

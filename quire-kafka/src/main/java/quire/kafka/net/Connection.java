@@ -13,7 +13,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.quota.ConnectionAllowance;
 
-/** One client. Starts its requests in order, without waiting for their answers, and stops reading when it can't. */
+/**
+ * One client. Its requests take effect in the order sent, since each starts only when those before it have finished. The
+ * exception is a run of requests to an API that keeps the order itself: see {@link Route#maxUnanswered}. It stops reading
+ * while the next request can't start.
+ */
 final class Connection extends ChannelInboundHandlerAdapter {
     /** How long a dismissed client has to collect its last replies. */
     static final int FAREWELL_MILLIS = 300;
@@ -122,10 +126,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     void attend() {
         attentionDue = false;
         outbox.flush();
-        Exchange blocker = outbox.blocker();
-        if (blocker != null) {
-            blocker.lane.endpoint.hurry();
-        }
         if (state == State.DISMISSED && outbox.isEmpty() && !channel.isOutputShutdown()) {
             // Closing with requests unread would reset the connection, and could cost the client its last replies.
             channel.shutdownOutput();
@@ -182,12 +182,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean reserve(Lane lane) {
-        if (held || lane.isFull() || outbox.isBacklogged() || throttle(lane)) {
+        if (held || awaitsAnotherApi(lane) || lane.isFull() || outbox.isBacklogged() || throttle(lane)) {
             lane.stopWaiting();
             return false;
         }
         waitingSinceSeconds = loop.seconds();
         return intake.tryReserve(lane);
+    }
+
+    /** A long poll is cut short, so that a client which uses one connection for everything doesn't wait it out. */
+    private boolean awaitsAnotherApi(Lane lane) {
+        Lane busy = outbox.busyLane();
+        if (busy == null || busy == lane) {
+            return false;
+        }
+        busy.endpoint.hurry();
+        return true;
     }
 
     /**

@@ -12,7 +12,7 @@ public interface Endpoint {
      */
     void serve(Exchange exchange, ByteBuffer body);
 
-    /** A request that is waiting by choice should stop, since later replies or a close are waiting for it. */
+    /** A request that is waiting by choice should stop, since a later request or a close are waiting for it. */
     default void hurry() {}
 
     /** The connection is gone. Unfinished exchanges must still be finished. */

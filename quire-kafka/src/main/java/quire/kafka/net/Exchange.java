@@ -84,6 +84,11 @@ public final class Exchange {
         return Reply.encode(header, response, version, loop().allocator());
     }
 
+    /** See {@link Visitor#sendsBareSasl}. */
+    public void replyBare(byte[] token) {
+        finish(Reply.bare(token, loop().allocator()));
+    }
+
     public void finishWithoutReply() {
         finish(null);
     }

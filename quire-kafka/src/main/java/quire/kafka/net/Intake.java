@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * route, and has memory reserved in its {@link Lane}, before the rest of it is read.
  */
 final class Intake {
+    private static final RequestHeader BARE_SASL = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
+
     private final Connection connection;
     private final Inbox inbox;
     private final List<Lane> lanes = new ArrayList<>(2);
@@ -27,7 +30,8 @@ final class Intake {
     /** Null until enough of the frame at the front has come. Throws if it is one that must close the connection. */
     @Nullable
     Route frontRoute() {
-        if (inbox.hasLength() && inbox.frameBytes() < Inbox.PREFIX_BYTES) {
+        int leastBytes = connection.visitor.sendsBareSasl() ? 0 : Inbox.PREFIX_BYTES;
+        if (inbox.hasLength() && inbox.frameBytes() < leastBytes) {
             throw new InvalidRequestException("a request can't be " + inbox.frameBytes() + " bytes long");
         }
         if (inbox.size() < Inbox.PREFIX_BYTES) {
@@ -76,7 +80,8 @@ final class Intake {
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
     void start(Lane lane, Outbox outbox) {
         ByteBuffer frame = inbox.frame();
-        Exchange exchange = new Exchange(connection, lane, RequestHeader.parse(frame), reservedBytes);
+        RequestHeader header = connection.visitor.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
+        Exchange exchange = new Exchange(connection, lane, header, reservedBytes);
         inbox.skipFrame();
         reservedBytes = 0;
         lane.started();
@@ -114,6 +119,9 @@ final class Intake {
     }
 
     private Route findRoute() {
-        return connection.visitor.routes().find(inbox.apiKey(), inbox.apiVersion());
+        Routes routes = connection.visitor.routes();
+        return connection.visitor.sendsBareSasl()
+                ? routes.find(BARE_SASL.apiKey().id, BARE_SASL.apiVersion())
+                : routes.find(inbox.apiKey(), inbox.apiVersion());
     }
 }

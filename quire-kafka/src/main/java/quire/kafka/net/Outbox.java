@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Objects;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** A connection's requests in the order that they came, and their replies on the way to the socket. */
@@ -16,7 +16,7 @@ final class Outbox {
     private final Channel channel;
     private final Loop loop;
     private final Runnable onDrained;
-    private final Queue<Exchange> exchanges = new ArrayDeque<>(2);
+    private final Deque<Exchange> exchanges = new ArrayDeque<>(2);
     private int finishedCount;
     private long encodedBytes;
     private long bytesInSocket;
@@ -93,10 +93,10 @@ final class Outbox {
         loop.replies().add(bytes);
     }
 
-    /** The unfinished request that finished ones are waiting behind. Call after {@link #flush}. */
+    /** The API of the unfinished requests, if there are any. They are never of two. */
     @Nullable
-    Exchange blocker() {
-        return finishedCount > 0 ? exchanges.peek() : null;
+    Lane busyLane() {
+        return finishedCount < exchanges.size() ? exchanges.getLast().lane : null;
     }
 
     boolean isBacklogged() {

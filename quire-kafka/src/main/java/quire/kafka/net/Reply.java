@@ -59,6 +59,14 @@ final class Reply implements Writable {
         }
     }
 
+    /** Only a length precedes the bytes. */
+    static Reply bare(byte[] bytes, ByteBufAllocator allocator) {
+        Reply reply = new Reply(4 + bytes.length, allocator);
+        reply.writeInt(bytes.length);
+        reply.writeByteArray(bytes);
+        return reply;
+    }
+
     void release() {
         pieces.forEach(ByteBuf::release);
     }

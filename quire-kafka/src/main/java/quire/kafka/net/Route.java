@@ -8,7 +8,8 @@ import quire.kafka.Caller;
 /**
  * An API that the server advertises, and its limits.
  *
- * @param maxUnanswered a connection's next request of this kind waits, unread, while so many are unanswered
+ * @param maxUnanswered a connection's next request of this kind waits, unread, while so many are unanswered. It may be
+ *     more than 1 only if the endpoint has them take effect in the order in which they were started.
  */
 public record Route(
         ApiKeys key,
@@ -18,7 +19,8 @@ public record Route(
         int maxUnanswered,
         BiFunction<Loop, Caller, Endpoint> endpoints) {
 
-    private static final int MAX_UNANSWERED_BY_HANDLER = 256;
+    /** Consumers commit without waiting, and each commit would otherwise cost them a flush of its own. */
+    private static final int MAX_UNANSWERED_COMMITS = 256;
 
     /** Serves every stable version that the codec knows. */
     public static Route of(
@@ -33,7 +35,7 @@ public record Route(
                 handler.minVersion(),
                 handler.maxVersion(),
                 handler.maxFrameBytes(),
-                MAX_UNANSWERED_BY_HANDLER,
+                handler.key() == ApiKeys.OFFSET_COMMIT ? MAX_UNANSWERED_COMMITS : 1,
                 (_, _) -> endpoint);
     }
 

@@ -14,6 +14,11 @@ public interface Visitor {
 
     ConnectionAllowance allowance();
 
+    /** After version 0 of SaslHandshake, the login's messages come and go with a length, but no header or other fields. */
+    default boolean sendsBareSasl() {
+        return false;
+    }
+
     /** Asked about once a second. */
     default boolean mustLeave() {
         return false;

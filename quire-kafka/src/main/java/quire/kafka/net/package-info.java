@@ -1,5 +1,5 @@
 /**
- * Sockets: cuts bytes into requests, starts each as soon as memory allows, and sends the replies in order.
+ * Sockets: cuts bytes into requests, starts each when its turn has come and memory allows, and sends the replies in order.
  *
  * <p>Knows nothing of topics, and asks the engine only whether it admits clients and which nodes share its machine. A
  * connection and all that hangs from it belong to one {@link quire.kafka.net.Loop}, and other threads reach them only

@@ -26,7 +26,6 @@ import quire.model.Topic;
 public final class MetadataApi implements Endpoint {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final int MAX_FIELDS = 500_000;
-    private static final int MAX_UNANSWERED = 8;
     private static final int PARTITIONS_ON_LOOP = 1000;
     private static final int ASKS_BEFORE_NUDGE = 3;
     private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -43,10 +42,7 @@ public final class MetadataApi implements Endpoint {
 
     public static Route route(Directory directory, TopicAdmin admin) {
         return Route.of(
-                ApiKeys.METADATA,
-                MAX_FRAME_BYTES,
-                MAX_UNANSWERED,
-                (_, caller) -> new MetadataApi(directory.seenBy(caller), admin));
+                ApiKeys.METADATA, MAX_FRAME_BYTES, 1, (_, caller) -> new MetadataApi(directory.seenBy(caller), admin));
     }
 
     @Override
