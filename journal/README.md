@@ -39,6 +39,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [embedding-the-group-coordinator](embedding-the-group-coordinator.md): where Kafka's library assumes Kafka's broker
 - [group-log-compaction](group-log-compaction.md): keeping the groups' log short without compacted topics
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
+- [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
 - [tenant-isolation](tenant-isolation.md): keeping tenants apart on every API
 - [cost-of-security](cost-of-security.md): what TLS and logins cost
 

@@ -61,7 +61,7 @@ final class Leadership {
         this.leader = new JournalLeader(journal.row(), node.cluster().topology(), replica, clock, node);
         this.writes = new WritePath(leader, journal, node);
         this.race = new FollowerRace(journal, leader, node);
-        this.view = new LeadershipView(this, journal, node);
+        this.view = new LeadershipView(this, journal, clock, node);
     }
 
     /** Any thread may call it. */

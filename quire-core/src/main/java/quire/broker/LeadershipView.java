@@ -11,6 +11,7 @@ import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Topic;
 import quire.partition.Partition;
+import quire.replication.JournalClock;
 import quire.storage.BatchInfo;
 import quire.storage.Replica;
 
@@ -26,17 +27,25 @@ final class LeadershipView implements LedJournal {
     private final HostedJournal journal;
     private final Replica replica;
     private final NodeContext node;
+    /** Only followers set their clocks, so this keeps step with the original, and any thread may read it. */
+    private final JournalClock clock;
 
-    LeadershipView(Leadership leadership, HostedJournal journal, NodeContext node) {
+    LeadershipView(Leadership leadership, HostedJournal journal, JournalClock clock, NodeContext node) {
         this.leadership = leadership;
         this.journal = journal;
         this.replica = journal.replica();
         this.node = node;
+        this.clock = clock.copy();
     }
 
     @Override
     public int epoch() {
         return leadership.epoch();
+    }
+
+    @Override
+    public long nowMillis() {
+        return clock.nowMillis();
     }
 
     @Override

@@ -19,6 +19,12 @@ import quire.storage.BatchInfo;
 public interface LedJournal {
     int epoch();
 
+    /**
+     * The journal's time, which advances with elapsed time and owes nothing to any wall clock. A later leader's is never
+     * earlier than what this returned before an append that committed.
+     */
+    long nowMillis();
+
     long startOffset(long partitionId);
 
     /** The partition's high watermark. */

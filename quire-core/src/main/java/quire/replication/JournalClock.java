@@ -15,6 +15,13 @@ public final class JournalClock {
         this.offsetMillis = lastStampMillis - elapsedMillis.getAsLong();
     }
 
+    /** A clock that runs on from here, whatever this one is set to later. */
+    public JournalClock copy() {
+        JournalClock copy = new JournalClock(elapsedMillis, 0);
+        copy.offsetMillis = offsetMillis;
+        return copy;
+    }
+
     public long nowMillis() {
         return elapsedMillis.getAsLong() + offsetMillis;
     }

@@ -29,11 +29,13 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     private static final Duration LOAD_POLL = Duration.ofMillis(25);
 
     private final Broker broker;
+    private final Duration expiryCheckInterval;
     private final Worker worker = new Worker("quire-groups");
     private volatile @Nullable Shards shards;
 
-    Coordinator(Broker broker) {
+    Coordinator(Broker broker, Duration expiryCheckInterval) {
         this.broker = broker;
+        this.expiryCheckInterval = expiryCheckInterval;
     }
 
     void start() {
@@ -54,7 +56,7 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     private void embedLibrary() {
         Topic topic = shardTopic();
         if (shards == null && topic != null) {
-            shards = Shards.start(broker, topic, worker);
+            shards = Shards.start(broker, topic, worker, expiryCheckInterval);
             LOG.info("Ready to coordinate consumer groups");
         }
     }

@@ -15,8 +15,6 @@ import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.message.OffsetDeleteRequestData;
-import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeGroupsResponse;
@@ -25,7 +23,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
 
-/** Listing, describing and deleting groups and their offsets. */
+/** Listing, describing and deleting groups. */
 final class GroupAdminApis {
     private static final int FRAME_BYTES = 2 << 20;
 
@@ -44,8 +42,7 @@ final class GroupAdminApis {
                         ConsumerGroupDescribeRequestData.class,
                         FRAME_BYTES,
                         this::describeConsumers),
-                ApiHandler.of(ApiKeys.DELETE_GROUPS, DeleteGroupsRequestData.class, FRAME_BYTES, this::delete),
-                ApiHandler.of(ApiKeys.OFFSET_DELETE, OffsetDeleteRequestData.class, FRAME_BYTES, this::deleteOffsets));
+                ApiHandler.of(ApiKeys.DELETE_GROUPS, DeleteGroupsRequestData.class, FRAME_BYTES, this::delete));
     }
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
@@ -83,14 +80,6 @@ final class GroupAdminApis {
                         .setResults(new DeletableGroupResultCollection(results.stream()
                                 .map(DeletableGroupResult::duplicate)
                                 .iterator())));
-    }
-
-    /** A partition that doesn't exist has no offset, so deleting it succeeds without a look at the catalog. */
-    private CompletableFuture<OffsetDeleteResponseData> deleteOffsets(
-            RequestContext context, OffsetDeleteRequestData request) {
-        return coordinator.ask(
-                request.groupId(),
-                library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
     }
 
     /** One at a time, so that a shard that has moved fails only its own groups. */

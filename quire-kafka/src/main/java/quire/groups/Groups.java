@@ -1,5 +1,6 @@
 package quire.groups;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import quire.broker.Broker;
@@ -7,16 +8,19 @@ import quire.kafka.ApiHandler;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
+    static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMinutes(10);
+
     private final Coordinator coordinator;
     private final List<ApiHandler> handlers;
 
-    private Groups(Broker broker) {
-        coordinator = new Coordinator(broker);
+    private Groups(Broker broker, Duration expiryCheckInterval) {
+        coordinator = new Coordinator(broker, expiryCheckInterval);
         handlers = Stream.of(
                         List.of(
                                 new FindCoordinatorApi(broker).handler(),
                                 new OffsetCommitApi(broker, coordinator).handler(),
-                                new OffsetFetchApi(broker, coordinator).handler()),
+                                new OffsetFetchApi(broker, coordinator).handler(),
+                                new OffsetDeleteApi(broker, coordinator).handler()),
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(coordinator).handlers())
                 .flatMap(List::stream)
@@ -24,7 +28,11 @@ public final class Groups implements AutoCloseable {
     }
 
     public static Groups start(Broker broker) {
-        Groups groups = new Groups(broker);
+        return start(broker, EXPIRY_CHECK_INTERVAL);
+    }
+
+    static Groups start(Broker broker, Duration expiryCheckInterval) {
+        Groups groups = new Groups(broker, expiryCheckInterval);
         groups.coordinator.start();
         return groups;
     }

@@ -1,6 +1,5 @@
 package quire.groups;
 
-import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -16,23 +15,24 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
-import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.common.runtime.Serializer;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
+import org.jspecify.annotations.Nullable;
 import quire.model.Catalog;
 
 /**
- * The library's two storage hooks. It names shards only by number, and acts on elections later, on its own thread. So
+ * The library's storage hooks. It names shards only by number, and acts on elections later, on its own thread. So
  * each election's log waits in a queue until the library loads it: what an earlier state writes can't reach a later log.
  */
-final class LibraryStorage implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
+final class LibraryStorage
+        implements PartitionWriter, CoordinatorLoader<CoordinatorRecord>, Serializer<CoordinatorRecord> {
     /** The library keeps a buffer of this size for each shard. A larger write still becomes one batch. */
     private static final LogConfig SMALL_BATCHES =
             new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 32 << 10));
 
     private final Catalog catalog;
-    private final GroupCoordinatorRecordSerde serde = new GroupCoordinatorRecordSerde();
     private final Map<Integer, Queue<ShardLog>> offered = new ConcurrentHashMap<>();
     private final Map<Integer, ShardLog> loaded = new ConcurrentHashMap<>();
 
@@ -43,6 +43,11 @@ final class LibraryStorage implements PartitionWriter, CoordinatorLoader<Coordin
     /** Exactly one election must follow. */
     void offer(int shard, ShardLog log) {
         offered.computeIfAbsent(shard, _ -> new ConcurrentLinkedQueue<>()).add(log);
+    }
+
+    /** For the library's thread, just before it loads the shard. */
+    ShardLog nextToLoad(int shard) {
+        return Objects.requireNonNull(offered.get(shard)).element();
     }
 
     /**
@@ -66,13 +71,23 @@ final class LibraryStorage implements PartitionWriter, CoordinatorLoader<Coordin
 
     /** Leaves out offsets of topics that were deleted while nobody coordinated the shard. */
     private boolean replay(byte[] key, byte[] value, CoordinatorPlayback<CoordinatorRecord> state) {
-        CoordinatorRecord record = serde.deserialize(ByteBuffer.wrap(key), ByteBuffer.wrap(value));
+        CoordinatorRecord record = RecordFormat.read(key, value);
         if (record.value().message() instanceof OffsetCommitValue offset
                 && catalog.isDeleted(offset.topicId().getLeastSignificantBits())) {
             return false;
         }
         state.replay(0, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
         return true;
+    }
+
+    @Override
+    public byte[] serializeKey(CoordinatorRecord record) {
+        return RecordFormat.keyOf(record);
+    }
+
+    @Override
+    public byte @Nullable [] serializeValue(CoordinatorRecord record) {
+        return RecordFormat.valueOf(record);
     }
 
     @Override

@@ -25,6 +25,9 @@ import quire.model.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
 final class OffsetCommitApi {
+    /** As good as for ever. The library adds it to the time, and a sum that wrapped around would be due at once. */
+    private static final long MAX_RETENTION_MILLIS = Long.MAX_VALUE / 2;
+
     private final Broker broker;
     private final Coordinator coordinator;
 
@@ -41,6 +44,7 @@ final class OffsetCommitApi {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             RequestContext context, OffsetCommitRequestData request) {
+        request.setRetentionTimeMs(Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
         List<Unknown> unknown = takeOutUnknown(request, context.caller());
         CompletableFuture<OffsetCommitResponseData> committed = coordinator
                 .ask(

@@ -4,7 +4,10 @@ import static quire.groups.Library.caller;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
@@ -96,7 +99,7 @@ final class OffsetFetchApi {
                                             .toList()))
                             .toList());
             // A coordinator's catalog has every topic that its predecessors knew, so these need no sync.
-            return fetchListed(library, context, listed, stable).thenApply(OffsetFetchApi::withoutAbsent);
+            return fetchListed(library, context, listed, stable).thenApply(current -> withoutAbsent(current, stored));
         });
     }
 
@@ -149,12 +152,26 @@ final class OffsetFetchApi {
                         .toList()));
     }
 
-    private static OffsetFetchResponseGroup withoutAbsent(OffsetFetchResponseGroup group) {
-        for (OffsetFetchResponseTopics topic : group.topics()) {
-            topic.partitions().removeIf(partition -> partition.committedOffset() == OffsetFetchResponse.INVALID_OFFSET);
+    /** An offset that isn't there reads as -1, but a client may also have committed -1. */
+    private OffsetFetchResponseGroup withoutAbsent(OffsetFetchResponseGroup current, OffsetFetchResponseGroup stored) {
+        Set<TopicPartition> storedAsMinusOne = stored.topics().stream()
+                .filter(topic -> broker.cluster().catalog().topic(topic.name()) != null)
+                .flatMap(topic -> topic.partitions().stream()
+                        .filter(OffsetFetchApi::isMinusOne)
+                        .map(partition -> new TopicPartition(topic.name(), partition.partitionIndex())))
+                .collect(Collectors.toSet());
+        for (OffsetFetchResponseTopics topic : current.topics()) {
+            topic.partitions()
+                    .removeIf(partition -> isMinusOne(partition)
+                            && !storedAsMinusOne.contains(
+                                    new TopicPartition(topic.name(), partition.partitionIndex())));
         }
-        return group.setTopics(group.topics().stream()
+        return current.setTopics(current.topics().stream()
                 .filter(topic -> !topic.partitions().isEmpty())
                 .toList());
+    }
+
+    private static boolean isMinusOne(OffsetFetchResponsePartitions partition) {
+        return partition.committedOffset() == OffsetFetchResponse.INVALID_OFFSET;
     }
 }

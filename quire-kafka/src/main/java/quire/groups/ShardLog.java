@@ -67,6 +67,10 @@ final class ShardLog {
         return live;
     }
 
+    ElapsedTime time() {
+        return new ElapsedTime(journal::nowMillis);
+    }
+
     /** Called as the library finishes loading. The listener is given each position that commits. */
     void activate(LongConsumer listener) {
         onCommit = listener;
@@ -95,7 +99,7 @@ final class ShardLog {
     private void compactAfter(CompletableFuture<Void> lastWrite) {
         long copyOffset = nextOffset;
         logBytes = 0;
-        List<byte[]> copy = ShardBatches.ofIndependent(live.copy(System.currentTimeMillis()));
+        List<byte[]> copy = ShardBatches.ofIndependent(live.copy(time().milliseconds()));
         (copy.isEmpty() ? lastWrite : write(copy, () -> {})).thenRun(() -> journal.trim(topic, shard, copyOffset));
     }
 

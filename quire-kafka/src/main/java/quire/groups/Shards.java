@@ -30,20 +30,20 @@ final class Shards implements Broker.Listener, AutoCloseable {
     private final CatalogFeed feed;
     private final List<Shard> shards;
 
-    private Shards(Broker broker, Topic topic, Worker worker) {
+    private Shards(Broker broker, Topic topic, Worker worker, Duration expiryCheckInterval) {
         this.broker = broker;
         this.topic = topic;
         this.worker = worker;
         this.storage = new LibraryStorage(broker.cluster().catalog());
-        this.library = Library.start(broker.nodeId(), topic.partitionCount(), storage);
+        this.library = Library.start(topic.partitionCount(), storage, expiryCheckInterval);
         this.feed = new CatalogFeed(broker.cluster().catalog(), library);
         this.shards =
                 IntStream.range(0, topic.partitionCount()).mapToObj(Shard::new).toList();
     }
 
     /** To be called on the worker. */
-    static Shards start(Broker broker, Topic topic, Worker worker) {
-        Shards started = new Shards(broker, topic, worker);
+    static Shards start(Broker broker, Topic topic, Worker worker, Duration expiryCheckInterval) {
+        Shards started = new Shards(broker, topic, worker, expiryCheckInterval);
         broker.listen(started);
         started.feed.start();
         started.shards.forEach(Shard::followLeadership);

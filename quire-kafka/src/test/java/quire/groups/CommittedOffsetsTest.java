@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
 import quire.kafka.InMemoryBroker;
 import quire.model.Batches;
-import quire.model.Change;
 
 class CommittedOffsetsTest {
     private final GroupsFixture groups = GroupsFixture.inUse();
@@ -167,7 +166,7 @@ class CommittedOffsetsTest {
     @Test
     void aTopicDoesNotInheritTheOffsetsOfAnEarlierOneOfItsName() {
         groups.commit(5);
-        recreateTopic();
+        groups.recreateTopic();
 
         assertThat(groups.committedOffset()).isEqualTo(-1);
         assertThat(groups.fetch(null).topics()).isEmpty();
@@ -177,7 +176,7 @@ class CommittedOffsetsTest {
     void norIfThatOneWasDeletedWhileTheShardWasElsewhere() {
         groups.commit(5);
         groups.loseLeadership();
-        recreateTopic();
+        groups.recreateTopic();
         groups.regainLeadership();
 
         assertThat(groups.committedOffset()).isEqualTo(-1);
@@ -189,7 +188,7 @@ class CommittedOffsetsTest {
         groups.commit(5);
         broker.holdAppends(true);
 
-        recreateTopic();
+        groups.recreateTopic();
         eventually(broker::heldAppends, held -> held == 1);
 
         assertThat(groups.committedOffset()).isEqualTo(-1);
@@ -205,16 +204,11 @@ class CommittedOffsetsTest {
 
             groups.regainLeadership();
             LockSupport.parkNanos(1000L * micros);
-            recreateTopic();
+            groups.recreateTopic();
 
             assertThat(groups.committedOffset()).isEqualTo(-1);
             assertThat(groups.fetch(null).topics()).isEmpty();
         }
-    }
-
-    private void recreateTopic() {
-        broker.change(new Change.RemoveTopic(groups.topic(TOPIC).number()));
-        broker.createTopic(TOPIC, 4);
     }
 
     private List<Long> offsetsOf(String topic) {

@@ -32,6 +32,7 @@ import quire.kafka.ApiHandler;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
+import quire.model.Change;
 import quire.model.Topic;
 
 /** Groups on an in-memory broker, asked through their handlers. Requests and answers pass through the wire codec. */
@@ -41,10 +42,22 @@ final class GroupsFixture implements AutoCloseable {
     static final int OTHER_NODE = 2;
 
     final InMemoryBroker broker = new InMemoryBroker(9092);
-    private final Groups groups = Groups.start(broker);
+    private final Groups groups;
+
+    GroupsFixture() {
+        this(Groups.EXPIRY_CHECK_INTERVAL);
+    }
+
+    private GroupsFixture(Duration expiryCheckInterval) {
+        groups = Groups.start(broker, expiryCheckInterval);
+    }
 
     static GroupsFixture inUse() {
-        GroupsFixture fixture = new GroupsFixture();
+        return inUse(Groups.EXPIRY_CHECK_INTERVAL);
+    }
+
+    static GroupsFixture inUse(Duration expiryCheckInterval) {
+        GroupsFixture fixture = new GroupsFixture(expiryCheckInterval);
         fixture.broker.addNode(OTHER_NODE, 9192);
         fixture.broker.createTopic(TOPIC, 4);
         fixture.send(new FindCoordinatorRequestData().setKey(GROUP), 2).join();
@@ -102,6 +115,17 @@ final class GroupsFixture implements AutoCloseable {
         eventually(() -> tryCommit(TOPIC, 1, offset).join(), Errors.NONE::equals);
     }
 
+    void commit(OffsetCommitRequestData request, int version) {
+        eventually(
+                () -> this.<OffsetCommitResponseData>ask(request, version),
+                response -> response.topics().getFirst().partitions().getFirst().errorCode() == 0);
+    }
+
+    void recreateTopic() {
+        broker.change(new Change.RemoveTopic(topic(TOPIC).number()));
+        broker.createTopic(TOPIC, 4);
+    }
+
     /** One try, for partition 0 of a topic, or for all the group's offsets. */
     CompletableFuture<OffsetFetchResponseGroup> tryFetch(@Nullable String topic) {
         var group = new OffsetFetchRequestGroup()
@@ -139,6 +163,15 @@ final class GroupsFixture implements AutoCloseable {
 
     private int shard() {
         return Shards.shardOf(GROUP, topic(InternalTopics.GROUPS));
+    }
+
+    /** A group of the given tenant that shares {@link #GROUP}'s shard. */
+    String neighbour(String tenant) {
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> tenant + ".group" + number)
+                .filter(name -> Shards.shardOf(name, topic(InternalTopics.GROUPS)) == shard())
+                .findFirst()
+                .orElseThrow();
     }
 
     void loseLeadership() {

@@ -48,6 +48,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private final Map<Integer, InMemoryJournal> led = new ConcurrentHashMap<>();
     private final AtomicLong producerIds = new AtomicLong();
     private final List<HeldAppend> heldAppends = new ArrayList<>();
+    private final AtomicLong journalOriginNanos = new AtomicLong(System.nanoTime());
     private boolean holdingAppends;
     private volatile Map<Integer, CompletableFuture<Void>> suspects = Map.of();
     private volatile Standing standing = Standing.SERVING;
@@ -144,6 +145,15 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
                 heldAppends.clear();
             }
         });
+    }
+
+    /** The time of every journal. Like a real one's, it begins at 0. */
+    public long journalMillis() {
+        return (System.nanoTime() - journalOriginNanos.get()) / 1_000_000;
+    }
+
+    public void setJournalMillis(long millis) {
+        journalOriginNanos.set(System.nanoTime() - millis * 1_000_000);
     }
 
     public int heldAppends() {

@@ -49,6 +49,11 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
+    public long nowMillis() {
+        return broker.journalMillis();
+    }
+
+    @Override
     public long startOffset(long partitionId) {
         return broker.log(partitionId).startOffset;
     }

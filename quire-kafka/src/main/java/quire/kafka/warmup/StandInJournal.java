@@ -37,6 +37,11 @@ final class StandInJournal implements LedJournal {
     }
 
     @Override
+    public long nowMillis() {
+        return 0;
+    }
+
+    @Override
     public long startOffset(long partitionId) {
         return latest.get(partitionId) instanceof byte[] batch ? Batches.baseOffset(batch) : 0;
     }

@@ -1,0 +1,40 @@
+package org.apache.kafka.coordinator.group;
+
+import java.util.Optional;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
+import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
+import org.apache.kafka.server.share.persister.NoOpStatePersister;
+import org.apache.kafka.server.util.PartitionMetadataClient;
+import org.apache.kafka.server.util.timer.Timer;
+
+/**
+ * Quire's only class in one of Kafka's packages. The service's public builder makes its own runtime, with one clock for
+ * all shards and a fixed format for records, and the constructor that takes a runtime is visible only from here.
+ */
+public final class GroupCoordinatorServices {
+    private GroupCoordinatorServices() {}
+
+    public static GroupCoordinator over(
+            CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime,
+            GroupCoordinatorConfig config,
+            GroupConfigManager groupConfigs,
+            GroupCoordinatorMetrics metrics,
+            PartitionMetadataClient partitions,
+            Timer timer,
+            Time time) {
+        return new GroupCoordinatorService(
+                new LogContext(),
+                config,
+                runtime,
+                metrics,
+                groupConfigs,
+                new NoOpStatePersister(),
+                timer,
+                partitions,
+                Optional.empty(),
+                time);
+    }
+}

@@ -1,0 +1,81 @@
+package quire.groups;
+
+import static quire.groups.Library.caller;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetDeleteResponse;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
+import quire.broker.Broker;
+import quire.kafka.ApiHandler;
+import quire.kafka.Caller;
+import quire.kafka.RequestContext;
+
+/** Deletes some of a group's offsets. As in Kafka, each partition that doesn't exist gets an error of its own. */
+record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
+    private record Unknown(String topic, int partition) {}
+
+    ApiHandler handler() {
+        return ApiHandler.of(ApiKeys.OFFSET_DELETE, OffsetDeleteRequestData.class, 2 << 20, this::delete);
+    }
+
+    private CompletableFuture<OffsetDeleteResponseData> delete(
+            RequestContext context, OffsetDeleteRequestData request) {
+        List<Unknown> unknown = takeOutUnknown(request, context.caller());
+        CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(
+                request.groupId(),
+                library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
+        return unknown.isEmpty()
+                ? deleted
+                : deleted.thenCombineAsync(
+                        broker.sync(),
+                        (response, synced) -> refuse(unknown, synced, response, context.caller()),
+                        context.executor());
+    }
+
+    private List<Unknown> takeOutUnknown(OffsetDeleteRequestData request, Caller caller) {
+        List<Unknown> unknown = new ArrayList<>();
+        var known = new OffsetDeleteRequestData.OffsetDeleteRequestTopicCollection();
+        for (OffsetDeleteRequestTopic asked : request.topics()) {
+            var kept = new OffsetDeleteRequestTopic().setName(asked.name());
+            for (var partition : asked.partitions()) {
+                if (exists(asked.name(), partition.partitionIndex(), caller)) {
+                    kept.partitions().add(partition);
+                } else {
+                    unknown.add(new Unknown(asked.name(), partition.partitionIndex()));
+                }
+            }
+            if (!kept.partitions().isEmpty()) {
+                known.add(kept);
+            }
+        }
+        request.setTopics(known);
+        return unknown;
+    }
+
+    /** A partition that turns out to exist has the client ask again. Deleting it now could undo a later commit. */
+    private OffsetDeleteResponseData refuse(
+            List<Unknown> unknown, boolean synced, OffsetDeleteResponseData response, Caller caller) {
+        if (response.errorCode() != Errors.NONE.code()) {
+            return response;
+        }
+        if (!synced || unknown.stream().anyMatch(each -> exists(each.topic(), each.partition(), caller))) {
+            return new OffsetDeleteResponseData().setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        }
+        var builder = new OffsetDeleteResponse.Builder();
+        unknown.forEach(
+                each -> builder.addPartition(each.topic(), each.partition(), Errors.UNKNOWN_TOPIC_OR_PARTITION));
+        return builder.merge(response).build().data();
+    }
+
+    private boolean exists(String topic, int partition, Caller caller) {
+        TopicRef ref = TopicRef.named(topic);
+        return ref.check(partition, ref.in(broker.cluster().catalog(), caller)) == Errors.NONE;
+    }
+}

@@ -1,0 +1,56 @@
+package quire.groups;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The library's records as a shard's log holds them. Keys are Kafka's. A value is Kafka's too, followed by what that
+ * leaves out: the topic's id, if the record is an offset with a retention time of its own.
+ */
+final class RecordFormat {
+    private static final GroupCoordinatorRecordSerde KAFKA = new GroupCoordinatorRecordSerde();
+    private static final int FIRST_VERSION_WITH_TOPIC_ID = 4;
+    private static final int TOPIC_ID_BYTES = 2 * Long.BYTES;
+
+    private RecordFormat() {}
+
+    static byte[] keyOf(CoordinatorRecord record) {
+        return KAFKA.serializeKey(record);
+    }
+
+    /** Null for a tombstone. */
+    static byte @Nullable [] valueOf(CoordinatorRecord record) {
+        byte[] value = KAFKA.serializeValue(record);
+        OffsetCommitValue offset = offsetWithoutRoomForTopicId(record);
+        if (offset == null) {
+            return value;
+        }
+        return ByteBuffer.allocate(value.length + TOPIC_ID_BYTES)
+                .put(value)
+                .putLong(offset.topicId().getMostSignificantBits())
+                .putLong(offset.topicId().getLeastSignificantBits())
+                .array();
+    }
+
+    static CoordinatorRecord read(byte[] key, byte[] value) {
+        ByteBuffer in = ByteBuffer.wrap(value);
+        CoordinatorRecord record = KAFKA.deserialize(ByteBuffer.wrap(key), in);
+        OffsetCommitValue offset = offsetWithoutRoomForTopicId(record);
+        if (offset != null) {
+            offset.setTopicId(new Uuid(in.getLong(), in.getLong()));
+        }
+        return record;
+    }
+
+    private static @Nullable OffsetCommitValue offsetWithoutRoomForTopicId(CoordinatorRecord record) {
+        return record.value() != null
+                        && record.value().message() instanceof OffsetCommitValue offset
+                        && record.value().version() < FIRST_VERSION_WITH_TOPIC_ID
+                ? offset
+                : null;
+    }
+}

@@ -1,0 +1,102 @@
+package quire.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.groups.GroupsFixture.GROUP;
+import static quire.groups.GroupsFixture.TOPIC;
+import static quire.groups.GroupsFixture.commitRequest;
+import static quire.groups.GroupsFixture.eventually;
+
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Groups go by their journal's time, which these tests move by hand while the wall clock runs on as it likes. */
+class GroupTimeTest {
+    private final GroupsFixture groups = GroupsFixture.inUse(Duration.ofMillis(20));
+
+    @AfterEach
+    void close() {
+        groups.close();
+    }
+
+    @Test
+    void offsetsExpireAfterAWeekOfTheJournalsTimeWhoeverCoordinates() {
+        groups.commit(5);
+        pass(Duration.ofDays(6));
+        groups.failOver();
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(5);
+
+        pass(Duration.ofDays(1));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void aCommitsOwnRetentionTimeCountsInTheSameWay() {
+        groups.commit(
+                commitRequest(TOPIC, 1, 5)
+                        .setRetentionTimeMs(Duration.ofDays(30).toMillis()),
+                2);
+        pass(Duration.ofDays(29));
+        groups.failOver();
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(5);
+
+        pass(Duration.ofDays(1));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void theLongestRetentionTimeDoesNotWrapAround() {
+        groups.commit(commitRequest(TOPIC, 1, 5).setRetentionTimeMs(Long.MAX_VALUE), 2);
+        pass(Duration.ofDays(36_500));
+        awaitExpiryCheck();
+
+        assertThat(groups.committedOffset()).isEqualTo(5);
+    }
+
+    @Test
+    void aPatternIsResolvedInAJournalsFirstSeconds() {
+        var heartbeat = new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(GROUP)
+                .setMemberId(Uuid.randomUuid().toString())
+                .setRebalanceTimeoutMs(10_000)
+                .setSubscribedTopicRegex("acme\\..*")
+                .setTopicPartitions(List.of());
+
+        eventually(
+                () -> {
+                    // A second passes after each new assignment, however slow this machine is.
+                    groups.broker.setJournalMillis(1000L * heartbeat.memberEpoch());
+                    ConsumerGroupHeartbeatResponseData response = groups.ask(heartbeat, 1);
+                    heartbeat.setMemberEpoch(response.memberEpoch());
+                    return response;
+                },
+                response -> response.assignment() != null
+                        && !response.assignment().topicPartitions().isEmpty());
+    }
+
+    private void pass(Duration time) {
+        groups.broker.setJournalMillis(groups.broker.journalMillis() + time.toMillis());
+    }
+
+    /** Commits an offset that is due at once for another group of the same shard, and waits for it to go. */
+    private void awaitExpiryCheck() {
+        String canary = groups.neighbour("canary");
+        OffsetCommitRequestData commit = commitRequest(TOPIC, 1, 1).setGroupId(canary);
+        groups.commit(commit.setRetentionTimeMs(0), 2);
+        var all = new OffsetFetchRequestData().setGroupId(canary).setTopics(null);
+        eventually(
+                () -> groups.<OffsetFetchResponseData>ask(all, 7),
+                response -> response.errorCode() == 0 && response.topics().isEmpty());
+    }
+}
