@@ -34,6 +34,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [fetch-sessions-per-connection](fetch-sessions-per-connection.md): long polls on 150,000 mostly idle partitions
 - [front-end-memory](front-end-memory.md): whom the front end pauses when memory runs short
 - [producers-that-start-anywhere](producers-that-start-anywhere.md): when a producer needn't start at sequence 0
+- [whose-producers-are-forgotten](whose-producers-are-forgotten.md): sharing the producer table between tenants
 - [when-a-node-closes-on-a-client](when-a-node-closes-on-a-client.md): sending clients away from a node that is adrift
 - [kafkajs-and-lost-nodes](kafkajs-and-lost-nodes.md): why settings alone don't get kafkajs past a frozen node
 - [embedding-the-group-coordinator](embedding-the-group-coordinator.md): where Kafka's library assumes Kafka's broker

@@ -1,18 +1,23 @@
 package quire.broker;
 
 import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quire.model.Catalog;
 import quire.model.Payload;
+import quire.model.Topic;
+import quire.partition.ProducerEviction;
 import quire.partition.ProducerTable;
 import quire.storage.Replica;
 
 /**
- * Has a journal forget the idempotent producers that are stale, and the oldest when there are too many. A forgotten
+ * Has a journal forget the idempotent producers that are stale, and others when there are too many. A forgotten
  * producer may go on from any sequence, so that costs it only the recognition of a late retry.
  */
 final class ProducerExpiry {
     private static final long LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
     private static final long STEP_MILLIS = Duration.ofHours(1).toMillis();
-    private static final long SPARE_NONE = Long.MAX_VALUE;
+    private static final int MAX_CUTOFFS_PER_ENTRY = 10_000;
 
     private final Replica replica;
     private final NodeContext node;
@@ -31,12 +36,22 @@ final class ProducerExpiry {
         ProducerTable producers = replica.state().producers();
         int limit = node.maxProducersPerJournal();
         long staleBefore = nowMillis - nowMillis % STEP_MILLIS - LIFETIME_MILLIS;
-        long position = producers.size() > limit
-                ? producers.expiryPosition(limit - limit / 8, SPARE_NONE)
-                : producers.expiryPosition(0, staleBefore);
-        if (position > 0) {
+        List<Payload.ProducerCutoff> cutoffs = producers.size() > limit
+                ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf)
+                : ProducerEviction.ofSilent(producers, staleBefore);
+        if (!cutoffs.isEmpty()) {
             awaitsCommit = true;
-            leadership.appendControl(new Payload.ExpireProducers(position)).thenRun(() -> awaitsCommit = false);
+            var entry =
+                    new Payload.ExpireProducers(cutoffs.subList(0, Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY)));
+            leadership.appendControl(entry).thenRun(() -> awaitsCommit = false);
         }
+    }
+
+    /** An earlier leader may have known of a topic that this node has yet to hear of. That counts as a tenant of its own. */
+    private @Nullable String tenantOf(long partitionId) {
+        long number = Topic.numberOf(partitionId);
+        Catalog catalog = node.cluster().catalog();
+        Topic topic = catalog.topic(number);
+        return topic != null ? topic.tenant() : catalog.isDeleted(number) ? null : "." + number;
     }
 }

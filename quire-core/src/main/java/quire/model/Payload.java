@@ -14,8 +14,18 @@ public sealed interface Payload {
 
     record DeletePartitions(List<Long> partitionIds) implements Payload {}
 
-    /** Forgets the producers whose last batch in a partition lies before this journal position. */
-    record ExpireProducers(long beforePosition) implements Payload {}
+    record ExpireProducers(List<ProducerCutoff> cutoffs) implements Payload {}
+
+    /** Forgets the producers whose last batch in the partition lies before this journal position. */
+    record ProducerCutoff(long partitionId, long beforePosition) {
+        public void write(ByteWriter out) {
+            out.int64(partitionId).int64(beforePosition);
+        }
+
+        public static ProducerCutoff read(ByteReader in) {
+            return new ProducerCutoff(in.int64(), in.int64());
+        }
+    }
 
     /**
      * Moves a partition's start forward.
@@ -49,7 +59,8 @@ public sealed interface Payload {
                     case Batch batch -> batch.bytes().length;
                     case Trims trims -> 40 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
-                    case EpochStart _, ExpireProducers _ -> 0;
+                    case ExpireProducers expired -> 16 * expired.cutoffs().size();
+                    case EpochStart _ -> 0;
                 };
     }
 
@@ -61,7 +72,7 @@ public sealed interface Payload {
             case EpochStart _ -> out.int8(1);
             case Trims(var trims) -> out.int8(2).list(trims, Trim::write);
             case DeletePartitions(var ids) -> out.int8(3).list(ids, (id, o) -> o.int64(id));
-            case ExpireProducers(long beforePosition) -> out.int8(4).int64(beforePosition);
+            case ExpireProducers(var cutoffs) -> out.int8(4).list(cutoffs, ProducerCutoff::write);
         }
     }
 
@@ -72,7 +83,7 @@ public sealed interface Payload {
             case 1 -> new EpochStart();
             case 2 -> new Trims(in.list(Trim::read));
             case 3 -> new DeletePartitions(in.list(ByteReader::int64));
-            case 4 -> new ExpireProducers(in.int64());
+            case 4 -> new ExpireProducers(in.list(ProducerCutoff::read));
             default -> throw new MalformedException("unknown kind of journal entry " + tag);
         };
     }

@@ -101,8 +101,8 @@ public final class JournalState {
         } else if (entry.payload() instanceof Payload.DeletePartitions(var ids)) {
             ids.forEach(this::remove);
             changedPartitions.addAll(ids);
-        } else if (entry.payload() instanceof Payload.ExpireProducers(long beforePosition)) {
-            producers.expireBefore(beforePosition);
+        } else if (entry.payload() instanceof Payload.ExpireProducers(var cutoffs)) {
+            producers.expire(cutoffs, this::noteForgotten);
         }
     }
 
@@ -138,6 +138,14 @@ public final class JournalState {
             partition.trim(trim);
             retainedBytes += partition.retainedBytes();
             changedPartitions.add(trim.partitionId());
+        }
+    }
+
+    private void noteForgotten(ProducerKey key) {
+        Partition partition = partitions.get(key.partitionId());
+        if (partition != null) {
+            partition.forgot(key.producerId());
+            changedPartitions.add(key.partitionId());
         }
     }
 

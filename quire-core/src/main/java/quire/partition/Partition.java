@@ -6,7 +6,7 @@ import quire.model.Payload;
 /** All that a partition costs in memory. One that was never written to doesn't even have this. */
 public final class Partition {
     /** How many numbers it takes in a checkpoint. */
-    static final int WORDS = 6;
+    static final int WORDS = 7;
 
     private final long id;
     private volatile long startOffset;
@@ -14,6 +14,7 @@ public final class Partition {
     private long bytesBeforeStart;
     private long bytesEver;
     private long oldestMillis;
+    private long highestForgottenProducer = -1;
     private boolean worthTrimming = true;
 
     /** Its place in the {@link DueQueue}, or -1. */
@@ -90,6 +91,15 @@ public final class Partition {
         }
     }
 
+    /** If not, a producer that is missing from the journal's table has certainly never written here. */
+    boolean mayHaveForgotten(long producerId) {
+        return producerId <= highestForgottenProducer;
+    }
+
+    void forgot(long producerId) {
+        highestForgottenProducer = Math.max(highestForgottenProducer, producerId);
+    }
+
     void write(long[] words, int at) {
         words[at] = id;
         words[at + 1] = startOffset;
@@ -97,6 +107,7 @@ public final class Partition {
         words[at + 3] = bytesBeforeStart;
         words[at + 4] = bytesEver;
         words[at + 5] = oldestMillis;
+        words[at + 6] = highestForgottenProducer;
     }
 
     /** Takes on what {@link #write} wrote, and returns how many more bytes it retains than before. */
@@ -107,6 +118,7 @@ public final class Partition {
         bytesBeforeStart = words[at + 3];
         bytesEver = words[at + 4];
         oldestMillis = words[at + 5];
+        highestForgottenProducer = words[at + 6];
         return bytesEver - bytesBeforeStart - retainedBefore;
     }
 }

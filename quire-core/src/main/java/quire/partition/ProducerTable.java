@@ -1,8 +1,14 @@
 package quire.partition;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.nio.LongBuffer;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
@@ -10,6 +16,7 @@ import quire.model.ByteWriter;
 import quire.model.Entry;
 import quire.model.MalformedException;
 import quire.model.Payload;
+import quire.model.Payload.ProducerCutoff;
 
 /**
  * The idempotent producers of one journal, as rows in one array, least recently heard from first. A producer that writes
@@ -48,29 +55,24 @@ public final class ProducerTable {
 
     private int size;
     private int currentWords;
-    private long expiredBeforePosition;
-    private long highestExpiredId = -1;
+    /** By partition, since {@link #writeChanges}. */
+    private Map<Long, ProducerCutoff> newCutoffs = new HashMap<>();
+
+    interface RowVisitor {
+        /** Returns false to see no more. */
+        boolean visit(long partitionId, long position, long timeMillis);
+    }
 
     public int size() {
         return size;
     }
 
-    /**
-     * The position to expire producers before, so that at most {@code keep} remain, sparing any heard from since
-     * {@code spareFromMillis}. Returns 0 if none would go.
-     */
-    public long expiryPosition(int keep, long spareFromMillis) {
-        long position = 0;
-        int left = size;
+    void visitOldestFirst(RowVisitor visitor) {
         for (int row = first; row < end; row += lengthOf(row)) {
-            if (isCurrent(row)) {
-                if (left-- <= keep || words[row + TIME] >= spareFromMillis) {
-                    break;
-                }
-                position = words[row + POSITION] + 1;
+            if (isCurrent(row) && !visitor.visit(words[row + PARTITION], words[row + POSITION], words[row + TIME])) {
+                return;
             }
         }
-        return position;
     }
 
     @Nullable
@@ -83,11 +85,6 @@ public final class ProducerTable {
                         words[row + POSITION],
                         words[row + TIME],
                         Arrays.copyOfRange(words, row + BATCHES, row + lengthOf(row)));
-    }
-
-    /** If not, a producer that is missing here has certainly never written to the partition. */
-    boolean mayHaveForgotten(long producerId) {
-        return producerId <= highestExpiredId;
     }
 
     void record(Entry entry, Payload.Batch batch) {
@@ -104,11 +101,21 @@ public final class ProducerTable {
         adoptRow(length);
     }
 
-    void expireBefore(long position) {
-        expiredBeforePosition = Math.max(expiredBeforePosition, position);
-        while (first < end && words[first + POSITION] < position) {
-            highestExpiredId = Math.max(highestExpiredId, words[first + PRODUCER]);
-            retire(first);
+    /** Looks at no row that is newer than all the cutoffs. */
+    void expire(List<ProducerCutoff> cutoffs, Consumer<ProducerKey> forgotten) {
+        var before = new Long2LongOpenHashMap();
+        long latest = 0;
+        for (ProducerCutoff cutoff : cutoffs) {
+            before.put(cutoff.partitionId(), cutoff.beforePosition());
+            latest = Math.max(latest, cutoff.beforePosition());
+        }
+        for (int row = first; row < end && words[row + POSITION] < latest; row += lengthOf(row)) {
+            if (isCurrent(row) && words[row + POSITION] < before.get(words[row + PARTITION])) {
+                var key = new ProducerKey(words[row + PARTITION], words[row + PRODUCER]);
+                newCutoffs.put(key.partitionId(), new ProducerCutoff(key.partitionId(), words[row + POSITION] + 1));
+                retire(row);
+                forgotten.accept(key);
+            }
         }
     }
 
@@ -191,16 +198,17 @@ public final class ProducerTable {
     }
 
     void writeAll(ByteWriter out) {
-        write(first, out);
+        write(first, List.of(), out);
     }
 
     /** What changed since the last call, or since {@link #readChanges}. */
     void writeChanges(ByteWriter out) {
-        write(Math.max(first, firstChanged), out);
+        write(Math.max(first, firstChanged), newCutoffs.values(), out);
+        newCutoffs = new HashMap<>();
         firstChanged = end;
     }
 
-    private void write(int fromRow, ByteWriter out) {
+    private void write(int fromRow, Collection<ProducerCutoff> cutoffs, ByteWriter out) {
         long[] rows = new long[Math.min(end - fromRow, currentWords)];
         int count = 0;
         for (int row = fromRow; row < end; row += lengthOf(row)) {
@@ -209,7 +217,7 @@ public final class ProducerTable {
                 count += lengthOf(row);
             }
         }
-        out.words(LongBuffer.wrap(rows, 0, count)).int64(expiredBeforePosition).int64(highestExpiredId);
+        out.words(LongBuffer.wrap(rows, 0, count)).list(cutoffs, ProducerCutoff::write);
     }
 
     void readChanges(ByteReader in) {
@@ -221,8 +229,8 @@ public final class ProducerTable {
             adoptRow(checkedLength(newEnd));
         }
         firstChanged = end;
-        expireBefore(in.int64());
-        highestExpiredId = in.int64();
+        expire(in.list(ProducerCutoff::read), _ -> {});
+        newCutoffs = new HashMap<>();
     }
 
     private int checkedLength(int limit) {

@@ -51,8 +51,8 @@ public final class Sequencer {
         ProducerHistory history = historyOf(key);
         int sequence = Batches.baseSequence(batch);
         if (history == null) {
-            boolean mayBeForgotten = committed.nextOffset(partitionId) > 0
-                    && committed.producers().mayHaveForgotten(producerId);
+            Partition partition = committed.partition(partitionId);
+            boolean mayBeForgotten = partition != null && partition.mayHaveForgotten(producerId);
             if (sequence != 0 && producerId >= firstNewProducerId && !mayBeForgotten) {
                 return Refusal.OUT_OF_ORDER;
             }

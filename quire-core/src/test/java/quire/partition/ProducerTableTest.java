@@ -3,7 +3,10 @@ package quire.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import quire.model.Batches;
@@ -24,7 +27,7 @@ class ProducerTableTest {
             int producers = position / 5000 % 2 == 0 ? 300 : 3;
             write(new ProducerKey(random.nextInt(3), random.nextInt(producers)), random.nextInt(20) == 0, position);
             if (random.nextInt(1000) == 0) {
-                keepOnly(random.nextInt(500));
+                expire(random.nextInt(3), position - random.nextInt(500));
             }
             if (random.nextInt(400) == 0) {
                 ByteWriter changes = new ByteWriter();
@@ -47,13 +50,17 @@ class ProducerTableTest {
         plain.putLast(key, ProducerHistory.after(plain.get(key), bytes, position, position));
     }
 
-    private void keepOnly(int count) {
-        table.expireBefore(table.expiryPosition(count, Long.MAX_VALUE));
-        while (plain.size() > count) {
-            ProducerKey oldest = plain.pollFirstEntry().getKey();
-            assertThat(table.get(oldest)).isNull();
-            assertThat(table.mayHaveForgotten(oldest.producerId())).isTrue();
-        }
+    private void expire(long partitionId, long beforePosition) {
+        List<ProducerKey> forgotten = new ArrayList<>();
+        table.expire(List.of(new Payload.ProducerCutoff(partitionId, beforePosition)), forgotten::add);
+        assertThat(forgotten)
+                .isEqualTo(plain.entrySet().stream()
+                        .filter(row -> row.getKey().partitionId() == partitionId
+                                && row.getValue().position() < beforePosition)
+                        .map(Map.Entry::getKey)
+                        .toList())
+                .allMatch(key -> table.get(key) == null);
+        forgotten.forEach(plain::remove);
     }
 
     private void assertMatchesThePlainMap(ProducerTable actual) {

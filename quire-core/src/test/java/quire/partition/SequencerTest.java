@@ -161,7 +161,7 @@ class SequencerTest {
                 state.position(),
                 1,
                 0,
-                new Payload.ExpireProducers(state.producers().expiryPosition(0, Long.MAX_VALUE))));
+                new Payload.ExpireProducers(ProducerEviction.ofSilent(state.producers(), Long.MAX_VALUE))));
         assertThat(state.producers().size()).isZero();
     }
 

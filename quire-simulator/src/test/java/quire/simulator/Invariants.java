@@ -215,10 +215,9 @@ final class Invariants {
                     throw world.violation("journal %d deleted a partition whose topic exists", journal);
                 }
             }
-            case Payload.ExpireProducers _ ->
-                cluster.partitions().stream()
-                        .filter(partition -> partition.journal() == journal)
-                        .forEach(partition -> partition.history.onProducersExpired());
+            case Payload.ExpireProducers(var cutoffs) ->
+                cutoffs.forEach(cutoff ->
+                        cluster.partition(cutoff.partitionId()).history.onProducersExpired());
             case Payload.EpochStart _ -> {}
         }
     }

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Outcome;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
@@ -60,6 +62,38 @@ class FairnessTest {
         assertThat(backlog.getLast().awaitOutcome()).isEqualTo(Outcome.UNAVAILABLE);
         assertThat(backlog).allMatch(attempt -> attempt.latency().compareTo(ofSeconds(3)) < 0);
         assertThat(backlog.stream().dropWhile(Attempt::wasAcknowledged)).noneMatch(Attempt::wasAcknowledged);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8})
+    void neighboursShortLivedProducersCannotMakeARetryADuplicate(int tenants) {
+        var cluster = SimulatedCluster.withNodes(3)
+                .journalsPerNode(1)
+                .maxProducers(150)
+                .start();
+        var orders = cluster.createPartition("shop.orders");
+        var neighbours = IntStream.range(0, tenants)
+                .mapToObj(tenant -> cluster.createTopic("mallory" + tenant + ".spam", 6, Map.of()).stream()
+                        .filter(partition -> partition.journal() == orders.journal())
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
+        var payment = Attempt.Content.idempotent("paid", 0, 0);
+        long offset = orders.produce(payment).awaitAcknowledged();
+
+        for (int id = 2; id < 600; id++) {
+            neighbours
+                    .get(id % tenants)
+                    .produce(Attempt.Content.idempotent("spam", id, 0))
+                    .awaitAcknowledged();
+        }
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(orders.replicas()).allMatch(node -> node.statusOf(orders).producers() <= 150);
+        assertThat(orders.produce(payment).awaitAcknowledged()).isEqualTo(offset);
+        assertThat(orders.produce(Attempt.Content.idempotent("overtaking", 1, 1))
+                        .awaitOutcome())
+                .isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
     }
 
     @Test
