@@ -100,7 +100,7 @@ final class RehearseCommand implements Callable<Integer> {
     private static void trimNothingTwice(Replica replica) {
         for (int trim = 0; trim < 2; trim++) {
             replica.commit(replica.end());
-            var nothing = new Payload.Trims(List.of(new Payload.Trim(0, 0, 0, 0)));
+            var nothing = new Payload.Trims(List.of(new Payload.Trim(0, 0, 0, 0, 0)));
             replica.append(new Entry(
                     replica.end(), replica.state().epoch(), replica.state().timeMillis(), nothing));
         }

@@ -21,7 +21,7 @@ record Cut(long offset, long timeMillis, long bytesBefore, Payload.Trim everythi
                 : replica.firstBatchAfter(everything.partitionId(), offset, timeMillis, bytesBefore);
         // Finding no batch to keep is not the same as finding no partition.
         if (replica.state().partition(everything.partitionId()) == null) {
-            return new Payload.Trim(everything.partitionId(), 0, 0, 0);
+            return new Payload.Trim(everything.partitionId(), 0, 0, 0, 0);
         }
         if (first == null || first.baseOffset() >= everything.startOffset()) {
             return everything;
@@ -31,6 +31,7 @@ record Cut(long offset, long timeMillis, long bytesBefore, Payload.Trim everythi
                 Math.max(offset, first.baseOffset()),
                 first.bytesBefore(),
                 first.timeMillis(),
+                first.epoch(),
                 bytesBefore > 0 ? everything.bytesBefore() : 0);
     }
 }

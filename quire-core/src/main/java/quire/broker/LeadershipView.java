@@ -1,5 +1,6 @@
 package quire.broker;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,12 @@ final class LeadershipView implements LedJournal {
     }
 
     @Override
+    public int startEpoch(long partitionId) {
+        Partition partition = replica.state().partition(partitionId);
+        return partition == null || partition.isEmpty() ? epoch() : partition.startEpoch();
+    }
+
+    @Override
     public long nextOffset(long partitionId) {
         return replica.state().nextOffset(partitionId);
     }
@@ -75,6 +82,11 @@ final class LeadershipView implements LedJournal {
     public @Nullable ByteBuffer readFresh(
             long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
         return replica.readFresh(partitionId, offset, maxBytes, allocator);
+    }
+
+    @Override
+    public boolean isFresh(long partitionId, long offset) {
+        return replica.isFresh(partitionId, offset);
     }
 
     @Override
@@ -110,6 +122,29 @@ final class LeadershipView implements LedJournal {
                         READ_COST,
                         () -> Optional.ofNullable(
                                 replica.firstBatchWithTimestamp(topic.partitionId(partition), offset, timestamp)));
+    }
+
+    @Override
+    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch) {
+        long id = topic.partitionId(partition);
+        // The end is read first, so that no batch before it can be of a later epoch than the partition shows.
+        long end = nextOffset(id);
+        Partition held = replica.state().partition(id);
+        if (held == null || held.startOffset() >= end || epoch == epoch()) {
+            return CompletableFuture.completedFuture(new EpochEnd(epoch, end));
+        }
+        int last = held.lastEpoch();
+        return last <= epoch
+                ? CompletableFuture.completedFuture(new EpochEnd(last, end))
+                : node.backlogReads().submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
+    }
+
+    private EpochEnd searchEpochEnd(long partitionId, int epoch) throws IOException {
+        long end = nextOffset(partitionId);
+        BatchInfo later = replica.firstBatchAfterEpoch(partitionId, epoch);
+        long offset = Math.max(replica.startOffset(partitionId), later == null ? end : later.baseOffset());
+        BatchInfo before = replica.firstBatchAfter(partitionId, offset - 1, Long.MIN_VALUE, 0);
+        return new EpochEnd(before == null ? epoch : Math.min(epoch, before.epoch()), offset);
     }
 
     @Override

@@ -27,6 +27,9 @@ public interface LedJournal {
 
     long startOffset(long partitionId);
 
+    /** The leader epoch of the partition's first retained message, or {@link #epoch} if it has none. */
+    int startEpoch(long partitionId);
+
     /** The partition's high watermark. */
     long nextOffset(long partitionId);
 
@@ -48,8 +51,11 @@ public interface LedJournal {
     @Nullable
     ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
 
+    /** Whether {@link #readFresh} would find this offset just now. */
+    boolean isFresh(long partitionId, long offset);
+
     /**
-     * The same from disk, on the reader threads, which tenants share fairly. Empty if the offset isn't retained. Fails
+     * Whole batches from disk, on the reader threads, which tenants share fairly. Empty if the offset isn't retained. Fails
      * if the data is damaged here; it is being mended, so the client should retry.
      */
     CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes);
@@ -59,6 +65,12 @@ public interface LedJournal {
 
     /** The first batch that ends after {@code offset} and has a timestamp of at least this. May fail like a read. */
     CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, int partition, long offset, long timestamp);
+
+    /**
+     * Where an epoch up to {@link #epoch} ends in a partition. It is complete at once unless the partition has been
+     * written to in a later epoch, and otherwise may fail like a read.
+     */
+    CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch);
 
     /** Moves the partition's start up to an offset, which is at most its next offset. Completes once that commits. */
     CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset);

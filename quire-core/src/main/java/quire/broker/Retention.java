@@ -167,7 +167,8 @@ final class Retention {
     /** For a client that deletes records. */
     Cut cutAt(long partitionId, long offset) {
         Partition partition = replica.state().partition(partitionId);
-        Payload.Trim everything = partition == null ? new Payload.Trim(partitionId, 0, 0, 0) : everythingOf(partition);
+        Payload.Trim everything =
+                partition == null ? new Payload.Trim(partitionId, 0, 0, 0, 0) : everythingOf(partition);
         return new Cut(offset, Long.MIN_VALUE, 0, everything);
     }
 
@@ -176,6 +177,7 @@ final class Retention {
                 partition.id(),
                 partition.nextOffset(),
                 partition.bytesEver(),
-                replica.state().timeMillis());
+                replica.state().timeMillis(),
+                replica.state().epoch());
     }
 }

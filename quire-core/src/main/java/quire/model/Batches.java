@@ -39,6 +39,10 @@ public final class Batches {
         return (long) LONG.get(batch, 0);
     }
 
+    public static int leaderEpoch(byte[] batch) {
+        return (int) INT.get(batch, 12);
+    }
+
     public static int recordCount(byte[] batch) {
         return (int) INT.get(batch, 23) + 1;
     }

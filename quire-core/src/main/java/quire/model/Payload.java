@@ -32,11 +32,13 @@ public sealed interface Payload {
      *
      * @param bytesBefore all the bytes that the partition ever held before the batch with the new start offset
      * @param oldestMillis the journal time of that batch
+     * @param startEpoch the leader epoch of that batch; if it is still to come, the lowest that it can have
      * @param bytesJudged all the bytes that the partition had ever held when its size limit was applied; 0 if it wasn't
      */
-    record Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis, long bytesJudged) {
-        public Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis) {
-            this(partitionId, startOffset, bytesBefore, oldestMillis, 0);
+    record Trim(
+            long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch, long bytesJudged) {
+        public Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch) {
+            this(partitionId, startOffset, bytesBefore, oldestMillis, startEpoch, 0);
         }
 
         public void write(ByteWriter out) {
@@ -44,11 +46,12 @@ public sealed interface Payload {
                     .int64(startOffset)
                     .int64(bytesBefore)
                     .int64(oldestMillis)
+                    .int32(startEpoch)
                     .int64(bytesJudged);
         }
 
         public static Trim read(ByteReader in) {
-            return new Trim(in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+            return new Trim(in.int64(), in.int64(), in.int64(), in.int64(), in.int32(), in.int64());
         }
     }
 
@@ -57,7 +60,7 @@ public sealed interface Payload {
         return 32
                 + switch (this) {
                     case Batch batch -> batch.bytes().length;
-                    case Trims trims -> 40 * trims.trims().size();
+                    case Trims trims -> 44 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
                     case ExpireProducers expired -> 16 * expired.cutoffs().size();
                     case EpochStart _ -> 0;

@@ -173,12 +173,14 @@ public final class JournalState {
         for (Partition held : later.position > position ? partitions.values() : List.<Partition>of()) {
             Partition then = later.partition(held.id());
             Payload.Trim trim = then == null || then.startOffset() >= held.nextOffset()
-                    ? new Payload.Trim(held.id(), held.nextOffset(), held.bytesEver(), held.oldestMillis())
+                    ? new Payload.Trim(
+                            held.id(), held.nextOffset(), held.bytesEver(), held.oldestMillis(), held.lastEpoch())
                     : new Payload.Trim(
                             held.id(),
                             then.startOffset(),
                             then.bytesEver() - then.retainedBytes(),
-                            then.oldestMillis());
+                            then.oldestMillis(),
+                            then.startEpoch());
             if (trim.startOffset() > held.startOffset()) {
                 trims.add(trim);
             }

@@ -6,11 +6,13 @@ import quire.model.Payload;
 /** All that a partition costs in memory. One that was never written to doesn't even have this. */
 public final class Partition {
     /** How many numbers it takes in a checkpoint. */
-    static final int WORDS = 7;
+    static final int WORDS = 8;
 
     private final long id;
     private volatile long startOffset;
     private volatile long nextOffset;
+    private volatile int startEpoch;
+    private volatile int lastEpoch;
     private long bytesBeforeStart;
     private long bytesEver;
     private long oldestMillis;
@@ -38,6 +40,16 @@ public final class Partition {
     /** Any thread may read it. It outlives the partition's data. */
     public long nextOffset() {
         return nextOffset;
+    }
+
+    /** The leader epoch of its first retained message, unless it is empty. Any thread may read it. */
+    public int startEpoch() {
+        return startEpoch;
+    }
+
+    /** The leader epoch of the last message that it ever held. Any thread may read it; it moves before the next offset does. */
+    public int lastEpoch() {
+        return lastEpoch;
     }
 
     public boolean isEmpty() {
@@ -74,8 +86,13 @@ public final class Partition {
             throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
                     .formatted(id, nextOffset, Batches.baseOffset(batch)));
         }
+        int epoch = Batches.leaderEpoch(batch);
         if (isEmpty()) {
             oldestMillis = timeMillis;
+            startEpoch = epoch;
+        }
+        if (epoch != lastEpoch) {
+            lastEpoch = epoch;
         }
         bytesEver += sizeBytes;
         worthTrimming = true;
@@ -88,6 +105,7 @@ public final class Partition {
             oldestMillis = Math.max(oldestMillis, trim.oldestMillis());
             worthTrimming = trim.bytesJudged() < bytesEver;
             startOffset = trim.startOffset();
+            startEpoch = Math.max(startEpoch, trim.startEpoch());
         }
     }
 
@@ -108,6 +126,7 @@ public final class Partition {
         words[at + 4] = bytesEver;
         words[at + 5] = oldestMillis;
         words[at + 6] = highestForgottenProducer;
+        words[at + 7] = (long) startEpoch << 32 | Integer.toUnsignedLong(lastEpoch);
     }
 
     /** Takes on what {@link #write} wrote, and returns how many more bytes it retains than before. */
@@ -119,6 +138,8 @@ public final class Partition {
         bytesEver = words[at + 4];
         oldestMillis = words[at + 5];
         highestForgottenProducer = words[at + 6];
+        startEpoch = (int) (words[at + 7] >> 32);
+        lastEpoch = (int) words[at + 7];
         return bytesEver - bytesBeforeStart - retainedBefore;
     }
 }

@@ -15,7 +15,8 @@ final class EntryList {
     private static final int TIME = 5;
     private static final int BYTES_AFTER = 6;
     private static final int ADDRESS = 7;
-    private static final int FIELDS = 8;
+    private static final int EPOCH = 8;
+    private static final int FIELDS = 9;
     private static final int PAGE_ENTRIES = 256;
 
     private final List<long[]> pages = new ArrayList<>();
@@ -38,6 +39,7 @@ final class EntryList {
         page[at + MAX_TIMESTAMP] = entry.maxTimestamp();
         page[at + TIME] = entry.timeMillis();
         page[at + BYTES_AFTER] = entry.bytesAfter();
+        page[at + EPOCH] = entry.epoch();
         page[at + ADDRESS] = entry.address();
     }
 
@@ -64,6 +66,7 @@ final class EntryList {
                 field(index, MAX_TIMESTAMP),
                 field(index, TIME),
                 field(index, BYTES_AFTER),
+                (int) field(index, EPOCH),
                 field(index, ADDRESS),
                 (int) field(index, REPLICA_AND_ORIGIN));
     }

@@ -26,9 +26,9 @@ final class IndexBlock implements Cursor {
     static final int LEAF = 1;
     static final int ROOT = 2;
     private static final int HEADER_BYTES = 5;
-    private static final int FIELDS = 10;
+    private static final int FIELDS = 11;
     static final int MAX_BYTES = HEADER_BYTES + MAX_ENTRIES * (2 + 10 * FIELDS);
-    private static final IndexEntry ZERO = new IndexEntry(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    private static final IndexEntry ZERO = new IndexEntry(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
     private final byte[] bytes;
     private int index = HEADER_BYTES;
@@ -59,6 +59,7 @@ final class IndexBlock implements Cursor {
             differences[7] = entry.bytesBefore() - last.bytesAfter();
             differences[8] = entry.replica() - last.replica();
             differences[9] = entry.origin() - last.origin();
+            differences[10] = entry.epoch() - last.epoch();
             putDifferences(differences, out);
             last = entry;
         }
@@ -94,6 +95,7 @@ final class IndexBlock implements Cursor {
         long bytesAfter = last.bytesAfter() + difference() + sizeBytes;
         int replica = last.replica() + (int) difference();
         int origin = last.origin() + (int) difference();
+        int epoch = last.epoch() + (int) difference();
         last = new IndexEntry(
                 replica,
                 partitionId,
@@ -103,6 +105,7 @@ final class IndexBlock implements Cursor {
                 maxTimestamp,
                 last.timeMillis() + elapsedMillis,
                 bytesAfter,
+                epoch,
                 address,
                 origin);
         return last;

@@ -9,6 +9,7 @@ import quire.model.OffsetRange;
  *
  * @param replica the key of the replica that it belongs to. A journal's next replica on this node gets another.
  * @param bytesAfter all the bytes that the partition ever held, up to and including this batch
+ * @param epoch the leader epoch that is stamped on it
  * @param address of its {@link LogRecord}
  * @param origin {@link #FROM_JOURNAL}, {@link #MENDED}, or the number of the transfer that copied it here
  */
@@ -21,6 +22,7 @@ record IndexEntry(
         long maxTimestamp,
         long timeMillis,
         long bytesAfter,
+        int epoch,
         long address,
         int origin) {
     static final int FROM_JOURNAL = 0;
@@ -47,6 +49,7 @@ record IndexEntry(
                 Batches.maxTimestamp(batch),
                 timeMillis,
                 bytesBefore + batch.length,
+                Batches.leaderEpoch(batch),
                 address,
                 origin);
     }
@@ -81,11 +84,12 @@ record IndexEntry(
                 newMaxTimestamp,
                 timeMillis,
                 bytesAfter,
+                epoch,
                 newAddress,
                 origin);
     }
 
     BatchInfo info() {
-        return new BatchInfo(baseOffset(), recordCount, sizeBytes, maxTimestamp, timeMillis, bytesBefore());
+        return new BatchInfo(baseOffset(), recordCount, sizeBytes, maxTimestamp, timeMillis, bytesBefore(), epoch);
     }
 }

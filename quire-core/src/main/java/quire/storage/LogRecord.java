@@ -205,6 +205,7 @@ record LogRecord(long address, ByteBuffer bytes) {
                 Batches.maxTimestamp(header),
                 bytes.getLong(TIME_AT),
                 bytes.getLong(BYTES_BEFORE_AT) + sizeBytes,
+                Batches.leaderEpoch(header),
                 address,
                 kind() == Kind.COPY ? bytes.getInt(EPOCH_AT) : IndexEntry.FROM_JOURNAL);
     }

@@ -105,8 +105,8 @@ final class Memtable {
     }
 
     Cursor seekCopies(Probe probe) {
-        var before = new IndexEntry(replica, probe.partitionId(), probe.offset(), 0, 0, 0, 0, 0, 0, 0);
-        var last = new IndexEntry(replica, probe.partitionId(), Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0);
+        var before = new IndexEntry(replica, probe.partitionId(), probe.offset(), 0, 0, 0, 0, 0, 0, 0, 0);
+        var last = new IndexEntry(replica, probe.partitionId(), Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, 0);
         return Cursor.over(copies.subMap(before, false, last, true).values().iterator())
                 .filter(probe::selects);
     }

@@ -1,11 +1,9 @@
 package quire.storage;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
@@ -45,30 +43,6 @@ final class PartitionReader {
         this.replica = replica;
         this.parts = parts;
         this.records = new RecordReader(parts, false);
-    }
-
-    @Nullable
-    ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
-        Partition partition = replica.state().partition(partitionId);
-        RecentBatches recent = replica.memtable().recent(partitionId);
-        if (partition == null || recent == null || offset < partition.startOffset()) {
-            return null;
-        }
-        long[] located = recent.locate(offset, partition.nextOffset(), maxBytes);
-        if (located.length == 0 || located[0] < parts.cache().oldestAddress()) {
-            return null;
-        }
-        int totalBytes = 0;
-        for (int i = 0; i < located.length; i += 2) {
-            totalBytes += (int) located[i + 1];
-        }
-        ByteBuffer out = allocator.apply(totalBytes);
-        int copied = 0;
-        while (copied < located.length
-                && parts.cache().copy(located[copied] + LogRecord.BATCH_HEADER_BYTES, (int) located[copied + 1], out)) {
-            copied += 2;
-        }
-        return copied == 0 ? null : out.flip();
     }
 
     List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException {
@@ -127,12 +101,22 @@ final class PartitionReader {
 
     @Nullable
     BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException {
+        return firstBatch(partitionId, offset, timeMillis, bytesBefore, Probe.ANY);
+    }
+
+    @Nullable
+    BatchInfo firstBatchAfterEpoch(long partitionId, int epoch) throws IOException {
+        return firstBatch(partitionId, 0, Probe.ANY, Probe.ANY, epoch + 1L);
+    }
+
+    private @Nullable BatchInfo firstBatch(long partitionId, long offset, long timeMillis, long bytesBefore, long epoch)
+            throws IOException {
         return untilStable(partitionId, retained -> {
             long from = Math.max(offset, retained.from());
             if (from >= retained.to()) {
                 return null;
             }
-            Probe probe = new Probe(replica.key(), partitionId, from, timeMillis, bytesBefore, Probe.ANY);
+            Probe probe = new Probe(replica.key(), partitionId, from, timeMillis, bytesBefore, epoch, Probe.ANY);
             // Where a partition is written seldom, the answer is near its start, and a walk takes half the seeks.
             try {
                 Walk walk = new Walk(retained, from);
@@ -174,7 +158,8 @@ final class PartitionReader {
             if (from >= retained.to()) {
                 return null;
             }
-            IndexEntry found = first(new Probe(replica.key(), partitionId, from, Probe.ANY, Probe.ANY, timestamp));
+            IndexEntry found =
+                    first(new Probe(replica.key(), partitionId, from, Probe.ANY, Probe.ANY, Probe.ANY, timestamp));
             if (parts.doubts().level() == Doubts.Level.NONE && version == version()) {
                 return found == null || found.endOffset() > retained.to() ? null : found.info();
             }

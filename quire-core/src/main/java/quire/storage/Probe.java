@@ -2,24 +2,26 @@ package quire.storage;
 
 /**
  * Selects the batches of one partition that end after {@code offset}, have a journal time of at least {@code
- * timeMillis}, end after {@code bytes} bytes, and have a producer's timestamp of at least {@code timestamp}. The first
- * three only rise along a partition, so they can be searched for by halving.
+ * timeMillis}, end after {@code bytes} bytes, have a leader epoch of at least {@code epoch}, and have a producer's
+ * timestamp of at least {@code timestamp}. The first four only rise along a partition, so they can be searched for by
+ * halving.
  */
-record Probe(int replica, long partitionId, long offset, long timeMillis, long bytes, long timestamp) {
+record Probe(int replica, long partitionId, long offset, long timeMillis, long bytes, long epoch, long timestamp) {
     static final long ANY = Long.MIN_VALUE;
 
     static Probe from(int replica, long partitionId, long offset) {
-        return new Probe(replica, partitionId, offset, ANY, ANY, ANY);
+        return new Probe(replica, partitionId, offset, ANY, ANY, ANY, ANY);
     }
 
     /** Whether the entry, and so every one before it in the index, comes before all that is selected. */
     boolean startsAfter(IndexEntry entry) {
         int side = sideOf(entry);
-        return side < 0 || side == 0 && startsAfter(entry.endOffset(), entry.timeMillis(), entry.bytesAfter());
+        return side < 0
+                || side == 0 && startsAfter(entry.endOffset(), entry.timeMillis(), entry.bytesAfter(), entry.epoch());
     }
 
-    boolean startsAfter(long endOffset, long entryMillis, long bytesAfter) {
-        return endOffset <= offset || entryMillis < timeMillis || bytesAfter <= bytes;
+    boolean startsAfter(long endOffset, long entryMillis, long bytesAfter, long entryEpoch) {
+        return endOffset <= offset || entryMillis < timeMillis || bytesAfter <= bytes || entryEpoch < epoch;
     }
 
     /** Whether the entry belongs to a later partition. */
@@ -33,7 +35,7 @@ record Probe(int replica, long partitionId, long offset, long timeMillis, long b
     }
 
     Probe after(IndexEntry entry) {
-        return new Probe(replica, partitionId, entry.endOffset(), timeMillis, bytes, timestamp);
+        return new Probe(replica, partitionId, entry.endOffset(), timeMillis, bytes, epoch, timestamp);
     }
 
     private int sideOf(IndexEntry entry) {

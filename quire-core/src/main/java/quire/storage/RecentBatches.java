@@ -14,7 +14,8 @@ final class RecentBatches {
     private static final int TIME = 3;
     private static final int BYTES_AFTER = 4;
     private static final int ADDRESS = 5;
-    private static final int FIELDS = 6;
+    private static final int EPOCH = 6;
+    private static final int FIELDS = 7;
 
     private final int replica;
     private final long partitionId;
@@ -44,6 +45,7 @@ final class RecentBatches {
         fields[at + MAX_TIMESTAMP] = entry.maxTimestamp();
         fields[at + TIME] = entry.timeMillis();
         fields[at + BYTES_AFTER] = entry.bytesAfter();
+        fields[at + EPOCH] = entry.epoch();
         fields[at + ADDRESS] = entry.address();
         return untaken++ == 0;
     }
@@ -92,6 +94,7 @@ final class RecentBatches {
                 fields[at + MAX_TIMESTAMP],
                 fields[at + TIME],
                 fields[at + BYTES_AFTER],
+                (int) fields[at + EPOCH],
                 fields[at + ADDRESS],
                 IndexEntry.FROM_JOURNAL);
     }
@@ -134,7 +137,8 @@ final class RecentBatches {
         while (low < high) {
             int middle = (low + high) >>> 1;
             int at = middle * FIELDS;
-            if (probe.startsAfter(fields[at + END_OFFSET], fields[at + TIME], fields[at + BYTES_AFTER])) {
+            if (probe.startsAfter(
+                    fields[at + END_OFFSET], fields[at + TIME], fields[at + BYTES_AFTER], fields[at + EPOCH])) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -32,6 +32,9 @@ public interface Replica extends JournalLog {
     @Nullable
     ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
 
+    /** Whether {@link #readFresh} would find this offset just now. Any thread may call it. */
+    boolean isFresh(long partitionId, long offset);
+
     /** Blocks; for the reader threads. */
     List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException;
 
@@ -41,6 +44,10 @@ public interface Replica extends JournalLog {
      */
     @Nullable
     BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException;
+
+    /** The first retained batch that is stamped with a later leader epoch. Blocks. */
+    @Nullable
+    BatchInfo firstBatchAfterEpoch(long partitionId, int epoch) throws IOException;
 
     /** The first batch that ends after {@code offset} and has a producer's timestamp of at least this. Blocks. */
     @Nullable

@@ -23,6 +23,7 @@ final class StoredReplica implements Replica {
     private final LogCache cache;
     private final Supervisor supervisor;
     private final PartitionReader reader;
+    private final FreshReader fresh;
     private final RandomGenerator random;
     private long flushedEnd;
     /** The last install's record, and the position that it jumped to. */
@@ -38,6 +39,7 @@ final class StoredReplica implements Replica {
         this.cache = parts.cache();
         this.supervisor = parts.supervisor();
         this.reader = new PartitionReader(holdings, parts);
+        this.fresh = new FreshReader(holdings, parts);
         this.random = random;
         this.flushedEnd = tail.end();
     }
@@ -223,7 +225,12 @@ final class StoredReplica implements Replica {
     @Override
     public @Nullable ByteBuffer readFresh(
             long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
-        return reader.readFresh(partitionId, offset, maxBytes, allocator);
+        return fresh.read(partitionId, offset, maxBytes, allocator);
+    }
+
+    @Override
+    public boolean isFresh(long partitionId, long offset) {
+        return fresh.has(partitionId, offset);
     }
 
     @Override
@@ -235,6 +242,11 @@ final class StoredReplica implements Replica {
     public @Nullable BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore)
             throws IOException {
         return reader.firstBatchAfter(partitionId, offset, timeMillis, bytesBefore);
+    }
+
+    @Override
+    public @Nullable BatchInfo firstBatchAfterEpoch(long partitionId, int epoch) throws IOException {
+        return reader.firstBatchAfterEpoch(partitionId, epoch);
     }
 
     @Override

@@ -20,7 +20,7 @@ import quire.replication.ReplicationMessage;
 class MessagesTest {
     @Test
     void damagedMessagesAreOnlyEverMalformed() {
-        var entry = new Entry(5, 2, 9, new Payload.Trims(List.of(new Payload.Trim(1, 2, 3, 4))));
+        var entry = new Entry(5, 2, 9, new Payload.Trims(List.of(new Payload.Trim(1, 2, 3, 4, 5))));
         List<Message> samples = List.of(
                 new ReplicationMessage.Append(1, 2, 5, 2, 4, 1, 9, List.of(entry)),
                 new CopyMessage.WantBatches(1, 0, 3, 2, 4, List.of(new OffsetRange(1, 2, 3))),

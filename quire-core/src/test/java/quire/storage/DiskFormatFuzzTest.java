@@ -56,7 +56,8 @@ public class DiskFormatFuzzTest {
                         .checkpoint()
                         .encode())));
         ByteBuffer block = ByteBuffer.allocate(IndexBlock.MAX_BYTES);
-        IndexBlock.write(List.of(new IndexEntry(1, 2, 3, 4, 500, 6, 7, 800, 9, 0)), IndexBlock.LEAF, "run", 0, block);
+        IndexBlock.write(
+                List.of(new IndexEntry(1, 2, 3, 4, 500, 6, 7, 800, 1, 9, 0)), IndexBlock.LEAF, "run", 0, block);
         seeds.add(seed(INDEX_BLOCK, block.flip()));
         for (LogRecord.Kind kind : LogRecord.Kind.values()) {
             seeds.add(seed(

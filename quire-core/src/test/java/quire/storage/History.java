@@ -83,6 +83,7 @@ final class History {
         random.nextBytes(bytes);
         ByteBuffer.wrap(bytes)
                 .putLong(0, state.nextOffset(partitionId))
+                .putInt(12, entries.size() / 20)
                 .putInt(23, random.nextInt(4))
                 .putLong(35, entries.size() + random.nextLong(50))
                 .putLong(43, random.nextLong(-1, 2));
@@ -93,6 +94,7 @@ final class History {
         List<CommittedBatch> kept = read(new OffsetRange(partitionId, startOffset, startOffset + 1));
         long bytesBefore =
                 kept.isEmpty() ? bytesEver(partitionId) : kept.getFirst().bytesBefore();
-        return new Payload.Trims(List.of(new Payload.Trim(partitionId, startOffset, bytesBefore, 0)));
+        int epoch = kept.isEmpty() ? 0 : Batches.leaderEpoch(kept.getFirst().bytes());
+        return new Payload.Trims(List.of(new Payload.Trim(partitionId, startOffset, bytesBefore, 0, epoch)));
     }
 }

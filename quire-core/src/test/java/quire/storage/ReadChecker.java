@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
+import quire.partition.Partition;
 
 /** Compares a replica's answers with those of its committed {@link History}. */
 record ReadChecker(Replica replica, History committed) {
@@ -45,6 +47,13 @@ record ReadChecker(Replica replica, History committed) {
         assertEquals(
                 first(id, offset, b -> b.timeMillis() >= time && b.bytesBefore() + b.bytes().length > bytes),
                 replica.firstBatchAfter(id, offset, time, bytes));
+        if (some != null) {
+            int epoch = info(some).epoch();
+            assertEquals(first(id, 0, batch -> info(batch).epoch() > epoch), replica.firstBatchAfterEpoch(id, epoch));
+            Partition partition = Objects.requireNonNull(replica.state().partition(id));
+            assertEquals(info(retained.getFirst()).epoch(), partition.startEpoch());
+            assertEquals(info(retained.getLast()).epoch(), partition.lastEpoch());
+        }
         long timestamp = random.nextLong(committed.entries().size() + 50);
         assertEquals(
                 first(id, offset, batch -> Batches.maxTimestamp(batch.bytes()) >= timestamp),
@@ -97,6 +106,7 @@ record ReadChecker(Replica replica, History committed) {
                 bytes.length,
                 Batches.maxTimestamp(bytes),
                 batch.timeMillis(),
-                batch.bytesBefore());
+                batch.bytesBefore(),
+                Batches.leaderEpoch(bytes));
     }
 }

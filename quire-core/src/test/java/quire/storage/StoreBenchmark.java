@@ -123,7 +123,7 @@ public final class StoreBenchmark {
         List<Payload.Trim> trims = new ArrayList<>();
         for (long id = 0; id < HOT_PARTITIONS; id++) {
             if (store.replica(journal).state().partition(id) instanceof Partition partition) {
-                trims.add(new Payload.Trim(id, partition.nextOffset(), partition.bytesEver(), 0));
+                trims.add(new Payload.Trim(id, partition.nextOffset(), partition.bytesEver(), 0, 0));
             }
         }
         return new Payload.Trims(trims);

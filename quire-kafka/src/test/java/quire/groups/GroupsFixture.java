@@ -32,6 +32,8 @@ import quire.kafka.ApiHandler;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Change;
 import quire.model.Topic;
 
@@ -77,7 +79,9 @@ final class GroupsFixture implements AutoCloseable {
                 new InetSocketAddress("127.0.0.1", 1),
                 KafkaPrincipal.ANONYMOUS,
                 Runnable::run,
-                Runnable::run);
+                Runnable::run,
+                new ConnectionAllowance(new Accounts(broker, Runnable::run)),
+                () -> true);
         return handler.action()
                 .apply(context, overTheWire(request, type.newRequest(), version))
                 .thenApply(response -> (T) overTheWire(response, type.newResponse(), version));

@@ -54,6 +54,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private volatile Standing standing = Standing.SERVING;
 
     final AtomicLong syncsAsked = new AtomicLong();
+    final AtomicLong diskReads = new AtomicLong();
     final AtomicLong leadershipLookups = new AtomicLong();
 
     /** What {@link #sync} answers. Tests put a pending or a false one here. */

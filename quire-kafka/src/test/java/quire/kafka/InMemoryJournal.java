@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.Batches;
@@ -24,6 +25,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
         final ConcurrentNavigableMap<Long, CommittedBatch> byEndOffset = new ConcurrentSkipListMap<>();
         volatile long startOffset;
         volatile long nextOffset;
+        /** Makes its reads take the path that a backlog takes. */
+        volatile boolean isOnDisk;
 
         long append(long partitionId, byte[] bytes, int epoch) {
             long baseOffset = nextOffset;
@@ -59,6 +62,12 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
+    public int startEpoch(long partitionId) {
+        var first = broker.log(partitionId).byEndOffset.firstEntry();
+        return first == null ? epoch : Batches.leaderEpoch(first.getValue().bytes());
+    }
+
+    @Override
     public long nextOffset(long partitionId) {
         return broker.log(partitionId).nextOffset;
     }
@@ -77,7 +86,7 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     public @Nullable ByteBuffer readFresh(
             long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
         List<CommittedBatch> batches = broker.log(partitionId).from(offset, maxBytes);
-        if (broker.readsFromDisk || batches.isEmpty()) {
+        if (!isFresh(partitionId, offset) || batches.isEmpty()) {
             return null;
         }
         ByteBuffer buffer = allocator.apply(sizeOf(batches));
@@ -86,7 +95,13 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
+    public boolean isFresh(long partitionId, long offset) {
+        return !broker.readsFromDisk && !broker.log(partitionId).isOnDisk;
+    }
+
+    @Override
     public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+        broker.diskReads.incrementAndGet();
         if (broker.damaged) {
             return CompletableFuture.failedFuture(new IllegalStateException("bad checksum"));
         }
@@ -102,7 +117,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     @Override
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(
             Topic topic, int partition, long offset, long timestamp) {
-        return broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, Integer.MAX_VALUE).stream()
+        Log log = broker.log(topic.partitionId(partition));
+        return broker.ask(() -> log.from(Math.max(offset, log.startOffset), Integer.MAX_VALUE).stream()
                 .map(CommittedBatch::bytes)
                 .filter(bytes -> Batches.maxTimestamp(bytes) >= timestamp)
                 .findFirst()
@@ -112,7 +128,21 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
                         bytes.length,
                         Batches.maxTimestamp(bytes),
                         0,
-                        0)));
+                        0,
+                        Batches.leaderEpoch(bytes))));
+    }
+
+    @Override
+    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int asked) {
+        Log log = broker.log(topic.partitionId(partition));
+        return broker.ask(() -> {
+            var end = new EpochEnd(asked, log.startOffset);
+            for (CommittedBatch batch : log.byEndOffset.values()) {
+                int stamped = Batches.leaderEpoch(batch.bytes());
+                end = stamped <= asked ? new EpochEnd(asked == epoch ? epoch : stamped, batch.endOffset()) : end;
+            }
+            return end;
+        });
     }
 
     @Override

@@ -105,7 +105,8 @@ class QueryTest {
         question.topics()
                 .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
                         .setTopic(ORDERS)
-                        .setPartitions(List.of(new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition())));
+                        .setPartitions(List.of(
+                                new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(1))));
         var epochEnd = client.call(question, OffsetForLeaderEpochResponseData.class)
                 .topics()
                 .find(ORDERS)

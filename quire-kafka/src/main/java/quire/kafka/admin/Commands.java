@@ -49,6 +49,14 @@ final class Commands {
                         context.executor());
     }
 
+    /** For a plan that doesn't look at the catalog. */
+    static CompletableFuture<Void> withoutSync(
+            Directory directory, RequestContext context, int timeoutMillis, Plan plan) {
+        Commands commands = new Commands(false);
+        plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), false));
+        return commands.run(directory.broker(), timeoutMillis, context.executor());
+    }
+
     /** @param check gives the command, or throws the {@link ApiException} to answer with */
     void add(Supplier<AdminCommand> check, Consumer<ApiError> answer) {
         try {

@@ -42,8 +42,9 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
     /** Syncs first, so that it shows a change that was just made through another node. */
     private CompletableFuture<DescribeConfigsResponseData> describe(
             RequestContext context, DescribeConfigsRequestData request) {
-        return directory
-                .sync()
+        boolean namesTopics = request.resources().stream()
+                .anyMatch(resource -> resource.resourceType() == ConfigResource.Type.TOPIC.id());
+        return (namesTopics ? directory.syncPatiently() : CompletableFuture.completedFuture(false))
                 .thenApplyAsync(
                         synced -> new ConfigReport(new SyncedTopics(directory, synced), config, request).build(),
                         context.executor());

@@ -38,8 +38,9 @@ public record LogAdmin(Directory directory) {
                         ApiKeys.DESCRIBE_LOG_DIRS,
                         DescribeLogDirsRequestData.class,
                         MAX_FRAME_BYTES,
-                        (context, request) -> CompletableFuture.completedFuture(
-                                new LogAdmin(directory.seenBy(context.caller())).sizes(request))));
+                        (context, request) -> directory.whenCurrent(
+                                () -> new LogAdmin(directory.seenBy(context.caller())).sizes(request),
+                                context.executor())));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
@@ -54,7 +55,7 @@ public record LogAdmin(Directory directory) {
                 .thenComposeAsync(found -> trim(request, found.iterator()), context.executor());
     }
 
-    private static CompletableFuture<DeleteRecordsResponseData> trim(
+    private CompletableFuture<DeleteRecordsResponseData> trim(
             DeleteRecordsRequestData request, Iterator<Location> locations) {
         var response = new DeleteRecordsResponseData();
         List<CompletableFuture<?>> trims = new ArrayList<>();
@@ -65,14 +66,22 @@ public record LogAdmin(Directory directory) {
                 var result = new DeleteRecordsPartitionResult().setPartitionIndex(partition.partitionIndex());
                 results.partitions().add(result);
                 Location location = locations.next();
-                trims.add(trim(location, partition.offset()).thenAccept(error -> {
-                    long start =
-                            error == Errors.NONE && location instanceof Location.Here here ? here.startOffset() : -1;
-                    result.setErrorCode(error.code()).setLowWatermark(start);
-                }));
+                trims.add(trim(location, partition.offset()).thenAccept(error -> report(location, error, result)));
             }
         }
         return CompletableFuture.allOf(trims.toArray(CompletableFuture[]::new)).thenApply(_ -> response);
+    }
+
+    private void report(Location location, Errors error, DeleteRecordsPartitionResult result) {
+        result.setErrorCode(error.code()).setLowWatermark(-1);
+        if (location instanceof Location.Here here) {
+            long start = here.startOffset();
+            if (!directory.isStillHere(here)) {
+                result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+            } else if (error == Errors.NONE) {
+                result.setLowWatermark(start);
+            }
+        }
     }
 
     private static CompletableFuture<Errors> trim(Location location, long wanted) {

@@ -9,25 +9,33 @@ import quire.model.Topic;
 
 /** The catalog just after an attempt to sync it. Its look-ups throw the error that the client should get. */
 record SyncedTopics(Directory directory, boolean synced) {
-    /** A topic to report on, for which a slightly stale copy will do. */
     Topic existing(@Nullable String name, Uuid id) {
+        if (!synced) {
+            throw Errors.REQUEST_TIMED_OUT.exception("No controller answered, so this node's copy may be out of date.");
+        }
         Topic topic = directory.topic(name, id);
         if (topic != null) {
             return topic;
-        }
-        if (!synced) {
-            throw Errors.REQUEST_TIMED_OUT.exception("No controller could say whether the topic exists.");
         }
         throw (TopicIds.isGiven(id) ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION).exception();
     }
 
     Topic changeable(@Nullable String name, Uuid id) {
+        requireController();
+        Topic topic = existing(name, id);
+        TopicAdmin.refuseIfInternal(topic.name());
+        return topic;
+    }
+
+    boolean isTaken(String name) {
+        requireController();
+        return directory.catalog().topic(name) != null;
+    }
+
+    private void requireController() {
         if (!synced) {
             // Admin clients retry after this one, by way of another node if need be.
             throw Errors.NOT_CONTROLLER.exception("No controller answered, and nothing was changed.");
         }
-        Topic topic = existing(name, id);
-        TopicAdmin.refuseIfInternal(topic.name());
-        return topic;
     }
 }

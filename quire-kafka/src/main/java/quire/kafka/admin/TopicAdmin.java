@@ -81,22 +81,27 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
                 .map(CreatableTopic::name)
                 .filter(name -> !seen.add(name))
                 .collect(Collectors.toSet());
-        Commands commands = new Commands(request.validateOnly());
-        for (CreatableTopic topic : request.topics()) {
-            var result = new CreatableTopicResult().setName(topic.name());
-            response.topics().add(result);
-            commands.add(() -> checkCreation(topic, request, repeated), error -> {
-                result.setErrorCode(error.error().code()).setErrorMessage(error.message());
-                if (error.isSuccess()) {
-                    describeCreated(topic, result);
-                }
-            });
-        }
-        return commands.run(directory.broker(), request.timeoutMs(), context.executor())
-                .thenApply(_ -> response);
+        Commands.Plan plan = (commands, topics) -> {
+            for (CreatableTopic topic : request.topics()) {
+                var result = new CreatableTopicResult().setName(topic.name());
+                response.topics().add(result);
+                commands.add(() -> checkCreation(topic, request, repeated, topics), error -> {
+                    result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+                    if (error.isSuccess()) {
+                        describeCreated(topic, result);
+                    }
+                });
+            }
+        };
+        // The controller judges a real creation, but a dry run is judged by the catalog here.
+        var done = request.validateOnly()
+                ? Commands.afterSync(directory, context, request.timeoutMs(), true, plan)
+                : Commands.withoutSync(directory, context, request.timeoutMs(), plan);
+        return done.thenApply(_ -> response);
     }
 
-    private AdminCommand checkCreation(CreatableTopic topic, CreateTopicsRequestData request, Set<String> repeated) {
+    private AdminCommand checkCreation(
+            CreatableTopic topic, CreateTopicsRequestData request, Set<String> repeated, SyncedTopics topics) {
         org.apache.kafka.common.internals.Topic.validate(topic.name());
         refuseIfInternal(topic.name());
         if (repeated.contains(topic.name())) {
@@ -109,7 +114,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
             throw Errors.INVALID_REPLICATION_FACTOR.exception(
                     "Every topic has %d replicas. Ask for that many, or for -1.".formatted(JournalRow.COPIES));
         }
-        if (request.validateOnly() && directory.catalog().topic(topic.name()) != null) {
+        if (request.validateOnly() && topics.isTaken(topic.name())) {
             throw Errors.TOPIC_ALREADY_EXISTS.exception("Topic '%s' already exists.".formatted(topic.name()));
         }
         return creation(topic.name(), checkCount(partitionsOf(topic), 0), settingsOf(topic));

@@ -9,10 +9,16 @@ public final class Inflation {
     /** Setting a decompressor up costs about as much as running it over this many bytes. */
     static final int SETUP_BYTES = 8 << 10;
 
+    private final int allowedBytes;
     private long bytesLeft;
 
     public Inflation(int allowedBytes) {
+        this.allowedBytes = allowedBytes;
         bytesLeft = allowedBytes;
+    }
+
+    public long spentBytes() {
+        return allowedBytes - bytesLeft;
     }
 
     public boolean isSpent() {

@@ -164,6 +164,27 @@ public final class Directory {
         return sync.request();
     }
 
+    /** The same, but it waits out an election of the controllers. */
+    public CompletableFuture<Boolean> syncPatiently() {
+        return sync.requestPatiently();
+    }
+
+    /**
+     * Gives an answer that claims to be complete, such as a listing, once the metadata here has all that was confirmed
+     * before the call. Fails with a {@link StaleMetadataException} if that can't be shown.
+     */
+    public <T> CompletableFuture<T> whenCurrent(Supplier<T> answer, Executor executor) {
+        return syncPatiently()
+                .thenApplyAsync(
+                        synced -> {
+                            if (!synced) {
+                                throw new StaleMetadataException();
+                            }
+                            return answer.get();
+                        },
+                        executor);
+    }
+
     /**
      * Locates partitions for an answer that says where they start or end. Those that are {@link Location.Here} were led
      * here at some time after the call, and those that are {@link Location.Unknown} truly are.
@@ -196,7 +217,7 @@ public final class Directory {
                 .thenApplyAsync(
                         _ -> {
                             found.replaceAll(location ->
-                                    location instanceof Location.Here here && !isStillHere(here, confirmations)
+                                    location instanceof Location.Here here && !isConfirmed(here, confirmations)
                                             ? NOT_LEADER
                                             : location);
                             return found;
@@ -204,10 +225,17 @@ public final class Directory {
                         executor);
     }
 
-    /** A partition that was deleted during the wait would look empty. */
-    private boolean isStillHere(Location.Here here, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
-        return Objects.requireNonNull(confirmations.get(here.journal())).join()
-                && !catalog().isDeleted(here.topic().number());
+    private boolean isConfirmed(Location.Here here, Map<LedJournal, CompletableFuture<Boolean>> confirmations) {
+        return Objects.requireNonNull(confirmations.get(here.journal())).join() && isStillHere(here);
+    }
+
+    /**
+     * A partition looks empty once it has been deleted, or its journal has left this node. So ask this after reading
+     * from it, and before saying that it has no such offset or message.
+     */
+    public boolean isStillHere(Location.Here here) {
+        return !catalog().isDeleted(here.topic().number())
+                && here.journal().equals(broker.led(here.topic().journalOf(here.index())));
     }
 
     private @Nullable Topic topicWith(PartitionRef partition) {

@@ -1,6 +1,7 @@
 package quire.kafka.cluster;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -13,6 +14,11 @@ import quire.broker.Standing;
 final class SharedSync {
     /** Replies queue behind a request that waits, so it is better refused early and retried. */
     private static final long PATIENCE_MILLIS = 1000;
+
+    /** Long enough for the controllers to replace a lost leader. */
+    private static final long ELECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
+    private static final Executor SOON = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     private final Broker broker;
     private boolean underWay;
@@ -36,6 +42,18 @@ final class SharedSync {
             underWay = true;
         }
         return begin(new CompletableFuture<>());
+    }
+
+    /** For a request whose refusal many clients would not retry. */
+    CompletableFuture<Boolean> requestPatiently() {
+        return requestUntil(System.nanoTime() + ELECTION_NANOS);
+    }
+
+    private CompletableFuture<Boolean> requestUntil(long deadlineNanos) {
+        return request()
+                .thenCompose(synced -> synced || System.nanoTime() - deadlineNanos > 0
+                        ? CompletableFuture.completedFuture(synced)
+                        : CompletableFuture.completedFuture(deadlineNanos).thenComposeAsync(this::requestUntil, SOON));
     }
 
     private CompletableFuture<Boolean> begin(CompletableFuture<Boolean> result) {

@@ -6,6 +6,8 @@ import quire.kafka.cluster.PartitionRef;
 /** One consumer's place in one partition. */
 final class Cursor {
     static final long NEVER_TOLD = -2;
+    /** Most clients rotate their partitions themselves, and are given this many fetches in which to do so. */
+    static final int MAX_TIMES_PASSED_OVER = 3;
 
     final Session session;
     final PartitionRef partition;
@@ -21,6 +23,11 @@ final class Cursor {
 
     /** The last full fetch that listed it. */
     int generation;
+
+    /** Its place in that fetch's list. */
+    int listedAt;
+    /** How many replies in a row have left the records at its offset behind, for the sake of other partitions. */
+    int timesPassedOver;
 
     boolean queued;
     /** No longer in its session, though it may still be in the queue. */
@@ -44,5 +51,9 @@ final class Cursor {
     Cursor(Session session, PartitionRef partition) {
         this.session = session;
         this.partition = partition;
+    }
+
+    boolean isOverdue() {
+        return timesPassedOver >= MAX_TIMES_PASSED_OVER;
     }
 }

@@ -1,6 +1,7 @@
 package quire.kafka.fetch;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -18,6 +19,8 @@ import quire.model.Topic;
 final class Draft {
     /** How long an early cursor, one that came before this node began to serve its journal, waits for that. */
     static final int EARLY_MILLIS = 300;
+
+    private static final Comparator<Portion> AS_LISTED = Comparator.comparingInt(portion -> portion.cursor.listedAt);
 
     private final Session session;
     private final Harvest harvest;
@@ -143,7 +146,9 @@ final class Draft {
         if (!(location instanceof Location.Here here)) {
             fail(portion, location.error());
         } else if (portion.cursor.offset < here.startOffset() || portion.cursor.offset > here.nextOffset()) {
-            fail(portion, Errors.OFFSET_OUT_OF_RANGE);
+            fail(
+                    portion,
+                    session.directory.isStillHere(here) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER);
         } else {
             session.enqueue(portion.cursor);
         }
@@ -163,9 +168,12 @@ final class Draft {
         if (exchange.allowance().isMetered()) {
             chargeReads(exchange.allowance());
         }
-        FetchResponseData response = FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
         carryCursorsOver();
-        return response;
+        if (full) {
+            // Some clients keep only the last of a topic's entries, so its partitions must stay together.
+            portions.sort(AS_LISTED);
+        }
+        return FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
     }
 
     /** The reply to a full fetch may leave out no partition. */
@@ -191,18 +199,21 @@ final class Draft {
         }
     }
 
-    /** Whatever was not quietly at its end is looked at again next time, starting with those that got nothing. */
+    /** Whatever was not quietly at its end is looked at again next time, starting with those that were passed over. */
     private void carryCursorsOver() {
         for (Portion portion : portions) {
-            portion.cursor.toldStartOffset = portion.startOffset;
-            portion.cursor.toldNextOffset = portion.nextOffset;
-            if (portion.records == null
-                    && (portion.error != Errors.NONE || portion.nextOffset != portion.cursor.offset)) {
-                session.enqueue(portion.cursor);
+            Cursor cursor = portion.cursor;
+            cursor.toldStartOffset = portion.startOffset;
+            cursor.toldNextOffset = portion.nextOffset;
+            if (portion.records == null && portion.error == Errors.NONE && portion.nextOffset != cursor.offset) {
+                cursor.timesPassedOver += harvest.isStarved() ? 0 : 1;
+                session.enqueue(cursor);
+            } else {
+                cursor.timesPassedOver = 0;
             }
         }
         for (Portion portion : portions) {
-            if (portion.records != null) {
+            if (portion.records != null || portion.error != Errors.NONE) {
                 session.enqueue(portion.cursor);
             }
         }

@@ -17,14 +17,19 @@ import quire.model.CommittedBatch;
 /**
  * Gathers one reply's records, within the client's limits and the loop's memory. As in Kafka, the reply's first batch
  * may exceed the client's limits, so that a consumer always gets on.
+ *
+ * <p>Partitions are served strictly in the order in which they are offered: one whose records are in memory waits for any
+ * ahead of it that need the disk. So the first always gets records, and taking turns at being first is fair to all.
  */
 final class Harvest implements IntFunction<ByteBuffer> {
     /** Each may return a whole batch beyond its share, so their number bounds the waste. */
     private static final int MAX_DISK_READS = 16;
 
-    private record Backlog(Portion portion, Location.Here location) {
+    private record Claim(Portion portion, Location.Here location) {
+        /** An overdue one never gets into the line for memory, since its replies have other records to send. */
         boolean isUrgent() {
-            return location.journal().isReadUrgent(location.partitionId(), portion.readOffset);
+            return portion.cursor.isOverdue()
+                    || location.journal().isReadUrgent(location.partitionId(), portion.readOffset);
         }
     }
 
@@ -34,11 +39,16 @@ final class Harvest implements IntFunction<ByteBuffer> {
     private final Loop loop;
     private final ReplyMemory memory;
     private final int clientLimitBytes;
-    private final List<Backlog> backlogs = new ArrayList<>(0);
+    /** Those that need the disk. */
+    private final List<Claim> backlogs = new ArrayList<>(0);
+    /** The first of those, and all that were offered after it. */
+    private final List<Claim> deferred = new ArrayList<>(0);
+
     private int sizeBytes;
     private int reservedBytes;
     private boolean leftSomeBehind;
     private boolean outOfMemory;
+    private boolean readsCancelled;
     private boolean usedDisk;
     private @Nullable ByteBuf lent;
 
@@ -59,12 +69,13 @@ final class Harvest implements IntFunction<ByteBuffer> {
 
     /** There are records to send, but no memory for any of them. */
     boolean isStarved() {
-        return outOfMemory && sizeBytes == 0;
+        return (outOfMemory || readsCancelled) && sizeBytes == 0;
     }
 
     /** Forgets that it was starved. */
     void startOver() {
         outOfMemory = false;
+        readsCancelled = false;
         leftSomeBehind = false;
         usedDisk = false;
     }
@@ -73,28 +84,49 @@ final class Harvest implements IntFunction<ByteBuffer> {
         return !backlogs.isEmpty();
     }
 
-    /** Takes what the engine has in memory, and otherwise notes the partition for {@link #readFromDisk}. */
+    /** Takes what the engine has in memory, or else keeps the partition's place until {@link #readFromDisk} is done. */
     void gather(Portion portion, Location.Here location) {
-        int room = roomFor(portion);
-        if (outOfMemory || (room <= 0 && sizeBytes > 0)) {
-            leftSomeBehind = true;
+        if (portion.isDeferred) {
             return;
         }
+        if (outOfMemory || (roomFor(portion) <= 0 && sizeBytes > 0)) {
+            leftSomeBehind = true;
+        } else if (deferred.isEmpty()) {
+            if (!tryMemory(portion, location)) {
+                defer(new Claim(portion, location), true);
+            }
+        } else {
+            defer(
+                    new Claim(portion, location),
+                    !location.journal().isFresh(location.partitionId(), portion.readOffset));
+        }
+    }
+
+    private boolean tryMemory(Portion portion, Location.Here location) {
+        int room = roomFor(portion);
         ByteBuffer fresh =
                 location.journal().readFresh(location.partitionId(), portion.readOffset, Math.max(room, 1), this);
         ByteBuf buffer = lent;
         lent = null;
         if (fresh != null && fresh.hasRemaining()) {
             add(portion, Objects.requireNonNull(buffer).writerIndex(fresh.limit()), room);
-            return;
+            return true;
         }
         if (buffer != null) {
             buffer.release();
         }
-        if (usedDisk || backlogs.size() == MAX_DISK_READS) {
+        return false;
+    }
+
+    private void defer(Claim claim, boolean needsDisk) {
+        if (needsDisk && (usedDisk || backlogs.size() == MAX_DISK_READS)) {
             leftSomeBehind = true;
-        } else if (backlogs.stream().noneMatch(backlog -> backlog.portion() == portion)) {
-            backlogs.add(new Backlog(portion, location));
+            return;
+        }
+        claim.portion().isDeferred = true;
+        deferred.add(claim);
+        if (needsDisk) {
+            backlogs.add(claim);
         }
     }
 
@@ -109,13 +141,13 @@ final class Harvest implements IntFunction<ByteBuffer> {
         usedDisk = true;
         // Reads hold their memory while they queue, so a crowd of them must leave some for consumers that keep up.
         if (memory.isScarce() && backlogs.removeIf(backlog -> memory.isExhausted() || !backlog.isUrgent())) {
-            outOfMemory = true;
+            readsCancelled = true;
             leftSomeBehind = true;
         }
         backlogs.removeIf(backlog -> backlog.portion().error != Errors.NONE);
         int share = Math.max(1, room() / Math.max(1, backlogs.size()));
         List<CompletableFuture<DiskRead>> reads = new ArrayList<>();
-        for (Backlog backlog : backlogs) {
+        for (Claim backlog : backlogs) {
             Portion portion = backlog.portion();
             Location.Here at = backlog.location();
             int bytes = Math.clamp(roomFor(portion), 1, share);
@@ -130,26 +162,36 @@ final class Harvest implements IntFunction<ByteBuffer> {
                 .thenApply(_ -> reads.stream().map(CompletableFuture::join).toList());
     }
 
-    /** Returns true if any read failed. */
+    /** Serves the deferred partitions in their order, which is also that of the reads. Returns true if any failed. */
     boolean accept(List<DiskRead> reads) {
         memory.add(-reservedBytes);
         reservedBytes = 0;
-        boolean failed = false;
-        for (DiskRead read : reads) {
-            Portion portion = read.portion();
-            if (read.batches() == null) {
-                // Damage here is being mended. Clients retry after this error, and keep their place.
-                portion.error = Errors.KAFKA_STORAGE_ERROR;
-                portion.discardRecords();
-                failed = true;
-            } else if (read.batches().isEmpty()) {
-                // Trimmed meanwhile. The client's next fetch is told so.
-                leftSomeBehind = true;
-            } else {
-                add(portion, join(read.batches(), roomFor(portion)), roomFor(portion));
+        List<Claim> claims = List.copyOf(deferred);
+        deferred.clear();
+        int next = 0;
+        for (Claim claim : claims) {
+            Portion portion = claim.portion();
+            portion.isDeferred = false;
+            if (next < reads.size() && reads.get(next).portion() == portion) {
+                accept(portion, reads.get(next++).batches());
+            } else if (portion.error == Errors.NONE) {
+                gather(portion, claim.location());
             }
         }
-        return failed;
+        return reads.stream().anyMatch(read -> read.batches() == null);
+    }
+
+    private void accept(Portion portion, @Nullable List<CommittedBatch> batches) {
+        if (batches == null) {
+            // Damage here is being mended. Clients retry after this error, and keep their place.
+            portion.error = Errors.KAFKA_STORAGE_ERROR;
+            portion.discardRecords();
+        } else if (batches.isEmpty()) {
+            // Trimmed meanwhile. The client's next fetch is told so.
+            leftSomeBehind = true;
+        } else {
+            add(portion, join(batches, roomFor(portion)), roomFor(portion));
+        }
     }
 
     /** The first batch, and as many more as fit. */

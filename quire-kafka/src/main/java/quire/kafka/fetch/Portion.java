@@ -18,6 +18,9 @@ final class Portion {
     /** Where the records gathered so far end. */
     long readOffset;
 
+    /** Waiting for a read from disk: its own, or that of a partition ahead of it. */
+    boolean isDeferred;
+
     @Nullable
     PooledRecords records;
 

@@ -86,6 +86,7 @@ final class Session implements Endpoint {
         }
         if (!affordable) {
             id = FetchMetadata.INVALID_SESSION_ID;
+            startAnywhereIfDue();
         }
         poll = new Poll(this, exchange, request, id, full, affordable);
         poll.start();
@@ -133,11 +134,15 @@ final class Session implements Endpoint {
                 ? ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE)
                 : FetchMetadata.INVALID_SESSION_ID;
         generation++;
-        // The client chose the order, and rotates it to be fair to its partitions.
-        queue.forEach(cursor -> cursor.queued = false);
-        queue.clear();
-        listPartitions(request);
-        if (queue.size() < cursors.size()) {
+        // The client chooses the order, but not all clients rotate it to be fair to their partitions.
+        for (int left = queue.size(); left > 0; left--) {
+            Cursor cursor = queue.remove();
+            cursor.queued = false;
+            if (cursor.isOverdue() && !cursor.forgotten) {
+                enqueue(cursor);
+            }
+        }
+        if (listPartitions(request) < cursors.size()) {
             cursors.values().removeIf(cursor -> cursor.generation != generation && retire(cursor));
         }
     }
@@ -154,7 +159,9 @@ final class Session implements Endpoint {
         }
     }
 
-    private void listPartitions(FetchRequestData request) {
+    /** Returns how many of them are new to this generation. */
+    private int listPartitions(FetchRequestData request) {
+        int listed = 0;
         for (var topic : request.topics()) {
             for (var wanted : topic.partitions()) {
                 var partition = new PartitionRef(topic.topic(), topic.topicId(), wanted.partition());
@@ -163,11 +170,27 @@ final class Session implements Endpoint {
                     cursor = new Cursor(this, partition);
                     cursors.put(partition, cursor);
                 }
-                cursor.offset = wanted.fetchOffset();
+                if (cursor.offset != wanted.fetchOffset()) {
+                    cursor.offset = wanted.fetchOffset();
+                    cursor.timesPassedOver = 0;
+                }
                 cursor.maxBytes = Math.max(0, wanted.partitionMaxBytes());
                 cursor.leaderEpoch = wanted.currentLeaderEpoch();
-                cursor.generation = generation;
+                if (cursor.generation != generation) {
+                    cursor.generation = generation;
+                    cursor.listedAt = listed++;
+                }
                 enqueue(cursor);
+            }
+        }
+        return listed;
+    }
+
+    /** Without cursors that last, nothing tells which partitions were passed over. So now and then any may go first. */
+    private void startAnywhereIfDue() {
+        if (generation % (Cursor.MAX_TIMES_PASSED_OVER + 1) == 0) {
+            for (int skipped = ThreadLocalRandom.current().nextInt(queue.size() + 1); skipped > 0; skipped--) {
+                queue.add(queue.remove());
             }
         }
     }

@@ -115,6 +115,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
+    /** Any thread may ask. */
+    boolean isConnected() {
+        return channel.isActive();
+    }
+
     void attendSoon() {
         if (!attentionDue) {
             attentionDue = true;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.StaleMetadataException;
 import quire.kafka.quota.ConnectionAllowance;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
@@ -58,7 +59,13 @@ public final class Exchange {
     public RequestContext context() {
         Executor background = loop().background();
         return new RequestContext(
-                header, connection.client, visitor().caller().principal(), large ? background : loop(), background);
+                header,
+                connection.client,
+                visitor().caller().principal(),
+                large ? background : loop(),
+                background,
+                allowance(),
+                connection::isConnected);
     }
 
     /** Has the reply encoded in the background. Any thread may call this. */
@@ -147,6 +154,10 @@ public final class Exchange {
     }
 
     private void encode(ApiMessage response, @Nullable Throwable failure, ByteBuffer body) {
+        if (failure != null && Errors.maybeUnwrapException(failure) instanceof StaleMetadataException stale) {
+            giveUp(stale);
+            return;
+        }
         try {
             ApiMessage message = failure == null ? response : errorReply(failure, body);
             Reply encoded = encode(message, version());

@@ -33,7 +33,8 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
                         ApiKeys.DESCRIBE_CLUSTER,
                         DescribeClusterRequestData.class,
                         MAX_FRAME_BYTES,
-                        (_, request) -> completedFuture(describeCluster(request))),
+                        (context, request) ->
+                                directory.whenCurrent(() -> describeCluster(request), context.executor())),
                 ApiHandler.of(
                         ApiKeys.DESCRIBE_QUORUM,
                         DescribeQuorumRequestData.class,

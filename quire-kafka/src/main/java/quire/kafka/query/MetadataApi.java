@@ -74,29 +74,29 @@ public final class MetadataApi implements Endpoint {
         return asksWhileAdrift >= ASKS_BEFORE_NUDGE;
     }
 
-    /** Syncs first, so that a listing has a topic that was just created through another node. */
     private CompletableFuture<MetadataResponseData> describeAll(Exchange exchange) {
         exchange.expectLargeReply();
-        return directory
-                .sync()
-                .thenApplyAsync(
-                        _ -> {
-                            List<Topic> topics = directory.topics();
-                            MetadataReply reply = new MetadataReply(directory);
-                            topics.forEach(reply::add);
-                            return reply.response();
-                        },
-                        exchange.context().background());
+        return directory.whenCurrent(
+                () -> {
+                    List<Topic> topics = directory.topics();
+                    MetadataReply reply = new MetadataReply(directory);
+                    topics.forEach(reply::add);
+                    return reply.response();
+                },
+                exchange.context().background());
     }
 
     private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {
         List<MetadataRequestTopic> wanted = request.topics().stream().distinct().toList();
         if (wanted.stream().allMatch(topic -> find(topic) != null)) {
+            // No sync is needed, so leaders can be learned without a controller. But one that goes meanwhile isn't
+            // known
+            // to be missing: its name may have been given to a new topic.
             var verdict = directory.verdictOnLeadersOf(() -> wanted.stream().flatMapToInt(this::journalsOf));
             return verdict == null
-                    ? reply(exchange, wanted, true)
+                    ? reply(exchange, wanted, false)
                     : verdict.thenComposeAsync(
-                            _ -> reply(exchange, wanted, true),
+                            _ -> reply(exchange, wanted, false),
                             exchange.context().executor());
         }
         return directory

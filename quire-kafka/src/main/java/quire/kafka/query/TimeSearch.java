@@ -4,50 +4,49 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import quire.kafka.batch.Inflation;
 import quire.kafka.batch.RecordScanner;
 import quire.kafka.cluster.Location;
+import quire.kafka.query.ListOffsetsApi.Listed;
 import quire.model.Batches;
 import quire.storage.BatchInfo;
 
-/** Finds a partition's first message with a timestamp at or after a time. The index finds the batch; we look inside. */
-record TimeSearch(Location.Here partition, long timestamp, Executor executor) {
-    record Found(long offset, long timestamp) {}
-
-    CompletableFuture<Optional<Found>> from(long offset) {
-        return partition
-                .journal()
-                .findTimestamp(partition.topic(), partition.index(), offset, timestamp)
+/**
+ * Finds a partition's first message with a timestamp at or after a time. The index finds the batch; we look inside. A
+ * batch's largest timestamp was checked when it came, so another is read only if a trim has taken the first one's match.
+ */
+record TimeSearch(Location.Here partition, long timestamp, PartitionLookups lookups) {
+    CompletableFuture<Listed> from(long offset) {
+        return lookups.afterDebt(partition.topic())
                 .thenCompose(
-                        batch -> batch.isEmpty() ? completedFuture(Optional.empty()) : within(batch.get(), offset));
+                        _ -> partition.journal().findTimestamp(partition.topic(), partition.index(), offset, timestamp))
+                .thenCompose(batch -> batch.isEmpty() ? completedFuture(Listed.NOTHING) : within(batch.get()));
     }
 
-    private CompletableFuture<Optional<Found>> within(BatchInfo batch, long offset) {
-        long first = Math.max(offset, batch.baseOffset());
+    /** Reads by the batch's last offset, which a trim takes last. So an empty read means that none of it is left. */
+    private CompletableFuture<Listed> within(BatchInfo batch) {
         long end = batch.baseOffset() + batch.recordCount();
         return partition
                 .journal()
-                .read(partition.topic(), partition.index(), first, 1)
-                .thenComposeAsync(
-                        read -> {
-                            Optional<Found> found =
-                                    read.stream().findFirst().flatMap(only -> scan(only.bytes(), first));
-                            // The matching records may have been trimmed, leaving only the batch's tail or nothing.
-                            return found.isPresent() ? completedFuture(found) : from(end);
-                        },
-                        executor);
+                .read(partition.topic(), partition.index(), end - 1, 1)
+                .thenCompose(read -> lookups.inBackground(
+                        partition.topic(), () -> read.stream().findFirst().flatMap(only -> scan(only.bytes()))))
+                .thenCompose(found -> found.isPresent() ? completedFuture(found.get()) : from(end));
     }
 
-    private Optional<Found> scan(byte[] batch, long firstOffset) {
-        try (RecordScanner records = new RecordScanner(batch, new Inflation(Inflation.MAX_BYTES))) {
+    private Optional<Listed> scan(byte[] batch) {
+        long start = partition.startOffset();
+        var inflation = new Inflation(Inflation.MAX_BYTES);
+        try (RecordScanner records = new RecordScanner(batch, inflation)) {
             while (records.next()) {
                 long offset = Batches.baseOffset(batch) + records.offsetDelta();
-                if (offset >= firstOffset && records.timestamp() >= timestamp) {
-                    return Optional.of(new Found(offset, records.timestamp()));
+                if (offset >= start && records.timestamp() >= timestamp) {
+                    return Optional.of(new Listed(offset, Batches.leaderEpoch(batch), records.timestamp()));
                 }
             }
             return Optional.empty();
+        } finally {
+            lookups.charge(partition.topic(), Math.max(batch.length, inflation.spentBytes()));
         }
     }
 }

@@ -67,6 +67,18 @@ public final class ConnectionAllowance {
         reader = charge(accountOf(topic), Quota.BYTES_OUT, bytes, reader);
     }
 
+    /** A search inside a batch costs what reading it would, were it not compressed. Any thread may call this. */
+    public void chargeSearch(Topic topic, long bytes) {
+        if (isMetered()) {
+            accountOf(topic).spend(Quota.BYTES_OUT, bytes);
+        }
+    }
+
+    /** How long the topic's tenant must wait before it reads or searches again. Any thread may ask. */
+    public int readDebtMillis(Topic topic) {
+        return isMetered() ? accountOf(topic).waitMillis(Quota.BYTES_OUT) : 0;
+    }
+
     /** A debt for writing holds up only writes, and one for reading only reads, so heartbeats get through. */
     public int waitMillis(ApiKeys key) {
         int forBytes = key == ApiKeys.PRODUCE

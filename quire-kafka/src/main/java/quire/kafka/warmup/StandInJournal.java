@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.Batches;
@@ -47,6 +48,11 @@ final class StandInJournal implements LedJournal {
     }
 
     @Override
+    public int startEpoch(long partitionId) {
+        return epoch();
+    }
+
+    @Override
     public long nextOffset(long partitionId) {
         return latest.get(partitionId) instanceof byte[] batch
                 ? Batches.baseOffset(batch) + Batches.recordCount(batch)
@@ -64,6 +70,11 @@ final class StandInJournal implements LedJournal {
         return latest.get(partitionId) instanceof byte[] batch
                 ? allocator.apply(batch.length).put(batch).flip()
                 : null;
+    }
+
+    @Override
+    public boolean isFresh(long partitionId, long offset) {
+        return latest.containsKey(partitionId);
     }
 
     @Override
@@ -85,6 +96,11 @@ final class StandInJournal implements LedJournal {
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(
             Topic topic, int partition, long offset, long timestamp) {
         return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    @Override
+    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch) {
+        return CompletableFuture.completedFuture(new EpochEnd(epoch, nextOffset(topic.partitionId(partition))));
     }
 
     @Override

@@ -1,0 +1,45 @@
+package quire.storage;
+
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.partition.Partition;
+
+/** Reads those of one replica's batches that are still in the {@link LogCache}, on any thread and without blocking. */
+record FreshReader(Holdings replica, StoreParts parts) {
+    private static final long[] NOTHING = {};
+
+    boolean has(long partitionId, long offset) {
+        return locate(partitionId, offset, 0).length > 0;
+    }
+
+    @Nullable
+    ByteBuffer read(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        long[] located = locate(partitionId, offset, maxBytes);
+        if (located.length == 0) {
+            return null;
+        }
+        int totalBytes = 0;
+        for (int i = 0; i < located.length; i += 2) {
+            totalBytes += (int) located[i + 1];
+        }
+        ByteBuffer out = allocator.apply(totalBytes);
+        int copied = 0;
+        while (copied < located.length
+                && parts.cache().copy(located[copied] + LogRecord.BATCH_HEADER_BYTES, (int) located[copied + 1], out)) {
+            copied += 2;
+        }
+        return copied == 0 ? null : out.flip();
+    }
+
+    /** See {@link RecentBatches#locate}. */
+    private long[] locate(long partitionId, long offset, int maxBytes) {
+        Partition partition = replica.state().partition(partitionId);
+        RecentBatches recent = replica.memtable().recent(partitionId);
+        if (partition == null || recent == null || offset < partition.startOffset()) {
+            return NOTHING;
+        }
+        long[] located = recent.locate(offset, partition.nextOffset(), maxBytes);
+        return located.length == 0 || located[0] < parts.cache().oldestAddress() ? NOTHING : located;
+    }
+}

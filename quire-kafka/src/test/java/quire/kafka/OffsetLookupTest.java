@@ -1,0 +1,189 @@
+package quire.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.write;
+import static quire.kafka.TestServer.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quire.model.Change;
+import quire.model.Topic;
+
+/** ListOffsets and OffsetForLeaderEpoch. */
+class OffsetLookupTest {
+    private static final String ORDERS = "shop.orders";
+
+    private final TestServer node = new TestServer();
+    private final Topic topic = node.broker.createTopic(ORDERS, 100);
+    private final RawClient client = new RawClient(node.port);
+
+    @AfterEach
+    void stop() {
+        client.close();
+        node.close();
+    }
+
+    /** Offsets 0 and 1 in epoch 1, at time 1000. Offset 2 in epoch 3, at time 2000. Nothing yet in epoch 5. */
+    private void writeInTwoEpochs() {
+        write(client, ORDERS, 0, batch("a", "b"));
+        passEpochs();
+        write(
+                client,
+                ORDERS,
+                0,
+                MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(2000, "c".getBytes(UTF_8))));
+        passEpochs();
+    }
+
+    private void passEpochs() {
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,-2,0,1", "0,1000,0,1", "0,1001,2,3", "0,2001,-1,-1", "0,-1,3,5", "1,-2,1,1", "2,-2,2,3", "3,-2,3,5"})
+    void anOffsetComesWithTheEpochOfItsMessage(long start, long time, long offset, int epoch) {
+        writeInTwoEpochs();
+        trimTo(start);
+
+        client.send(listing(time, 0), 6);
+
+        assertThat(listed().getFirst()).extracting("offset", "leaderEpoch").containsExactly(offset, epoch);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1,-1,-1", "0,0,0", "1,1,2", "2,1,2", "3,3,3", "4,3,3", "5,5,3", "6,-1,-1"})
+    void anEpochEndsWhereALaterOneBegins(int asked, int epoch, long end) {
+        writeInTwoEpochs();
+        var question = new OffsetForLeaderEpochRequestData();
+        question.topics()
+                .add(new OffsetForLeaderEpochRequestData.OffsetForLeaderTopic()
+                        .setTopic(ORDERS)
+                        .setPartitions(List.of(
+                                new OffsetForLeaderEpochRequestData.OffsetForLeaderPartition().setLeaderEpoch(asked))));
+
+        var response = client.call(question, OffsetForLeaderEpochResponseData.class);
+
+        assertThat(response.topics().find(ORDERS).partitions().getFirst())
+                .extracting("errorCode", "leaderEpoch", "endOffset")
+                .containsExactly((short) 0, epoch, end);
+    }
+
+    @Test
+    void aConsumerThatHasReadLostMessagesGoesBackToThoseThatTookTheirOffsets() {
+        writeInTwoEpochs();
+        write(client, ORDERS, 0, batch("d"));
+        var partition = new TopicPartition(ORDERS, 0);
+        List<String> read = new ArrayList<>();
+
+        try (var consumer = node.consumer(Map.of())) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, new OffsetAndMetadata(3, Optional.of(1), ""));
+            await("the last message is read", () -> {
+                consumer.poll(Duration.ofMillis(50)).forEach(record -> read.add(record.value()));
+                return read.contains("d");
+            });
+        }
+
+        assertThat(read).containsExactly("c", "d");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,1", "2,2", "3,-1"})
+    void aSearchThatATrimOvertakesFindsTheFirstMessageThatIsLeft(long newStart, long expected) {
+        writeInTwoEpochs();
+        var disk = startSearchBehindSlowDisk(client, 0);
+
+        trimTo(newStart);
+        disk.complete(true);
+
+        assertThat(listed().getFirst()).extracting("errorCode", "offset").containsExactly((short) 0, expected);
+    }
+
+    @Test
+    void aSearchThatADeletionOvertakesIsRefused() {
+        writeInTwoEpochs();
+        var disk = startSearchBehindSlowDisk(client, 0);
+
+        node.broker.change(new Change.RemoveTopic(topic.number()));
+        trimTo(3);
+        disk.complete(true);
+
+        assertThat(listed().getFirst().errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    }
+
+    @Test
+    void aPartitionThatIsListedTwiceIsNotSearched() {
+        client.send(listing(0, 0, 1, 0), 6);
+
+        assertThat(listed())
+                .extracting(answer -> Errors.forCode(answer.errorCode()))
+                .containsExactly(Errors.INVALID_REQUEST, Errors.NONE, Errors.INVALID_REQUEST);
+    }
+
+    @Test
+    void searchesStopWhenTheirClientHasGone() {
+        int[] all = IntStream.range(0, topic.partitionCount()).toArray();
+        IntStream.of(all).forEach(index -> write(client, ORDERS, index, batch("a")));
+        CompletableFuture<Boolean> disk;
+        try (var leaver = new RawClient(node.port)) {
+            disk = startSearchBehindSlowDisk(leaver, all);
+        }
+        await("the node has noticed", () -> node.stats().connections() == 1);
+
+        disk.complete(true);
+        client.send(listing(0, all), 6);
+
+        assertThat(listed()).extracting("offset").containsOnly(0L);
+        assertThat(node.broker.diskReads.get()).isLessThan(all.length + 10);
+    }
+
+    private CompletableFuture<Boolean> startSearchBehindSlowDisk(RawClient asker, int... partitions) {
+        var disk = new CompletableFuture<Boolean>();
+        node.broker.diskTurn = disk;
+        asker.send(listing(0, partitions), 6);
+        await("a batch is being read", () -> disk.getNumberOfDependents() > 0);
+        return disk;
+    }
+
+    private void trimTo(long offset) {
+        new InMemoryJournal(node.broker, 0).trim(topic, 0, offset).join();
+    }
+
+    private List<ListOffsetsPartitionResponse> listed() {
+        return client.receive(ListOffsetsResponseData.class).topics().getFirst().partitions();
+    }
+
+    private static ListOffsetsRequestData listing(long time, int... partitions) {
+        return new ListOffsetsRequestData()
+                .setTopics(List.of(new ListOffsetsRequestData.ListOffsetsTopic()
+                        .setName(ORDERS)
+                        .setPartitions(IntStream.of(partitions)
+                                .mapToObj(index -> new ListOffsetsRequestData.ListOffsetsPartition()
+                                        .setPartitionIndex(index)
+                                        .setTimestamp(time))
+                                .toList())));
+    }
+}

@@ -1,0 +1,116 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.TestServer.await;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A node that no controller answers may have missed changes, so it claims nothing to be complete or current. */
+@Execution(ExecutionMode.CONCURRENT)
+class StaleNodeTest {
+    private static final String ORDERS = "shop.orders";
+
+    private final TestServer node = new TestServer();
+    private final RawClient client = new RawClient(node.port);
+
+    @BeforeEach
+    void loseTheController() {
+        node.broker.createTopic(ORDERS, 1);
+        node.broker.synced = CompletableFuture.completedFuture(false);
+    }
+
+    @AfterEach
+    void stop() {
+        client.close();
+        node.close();
+    }
+
+    static Stream<ApiMessage> listings() {
+        return Stream.of(
+                new MetadataRequestData().setTopics(null),
+                new DescribeLogDirsRequestData().setTopics(null),
+                new DescribeClusterRequestData());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listings")
+    void aListingIsRefusedByClosingTheConnection(ApiMessage request) {
+        client.send(request);
+
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void aListingWaitsOutAnElection() {
+        client.send(new MetadataRequestData().setTopics(null));
+        await("a sync has failed", () -> node.broker.syncsAsked.get() > 0);
+
+        node.broker.createTopic("shop.late", 1);
+        node.broker.synced = CompletableFuture.completedFuture(true);
+
+        assertThat(client.receive(MetadataResponseData.class).topics())
+                .extracting("name")
+                .containsExactlyInAnyOrder(ORDERS, "shop.late");
+    }
+
+    @Test
+    void theLeadersOfNamedTopicsAreStillGiven() {
+        var request = new MetadataRequestData()
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(ORDERS)));
+
+        var topic = client.call(request, MetadataResponseData.class).topics().find(ORDERS);
+
+        assertThat(topic.partitions()).extracting("leaderId").containsExactly(InMemoryBroker.NODE);
+    }
+
+    @Test
+    void aTopicsSettingsAreRefusedButNotTheNodesOwn() {
+        var request = new DescribeConfigsRequestData()
+                .setResources(List.of(
+                        resource(ConfigResource.Type.TOPIC, ORDERS), resource(ConfigResource.Type.BROKER, "1")));
+
+        assertThat(client.call(request, DescribeConfigsResponseData.class).results())
+                .extracting(result -> Errors.forCode(result.errorCode()))
+                .containsExactly(Errors.REQUEST_TIMED_OUT, Errors.NONE);
+    }
+
+    @Test
+    void aDryRunDoesNotSayThatANameIsFree() {
+        var request = new CreateTopicsRequestData().setValidateOnly(true);
+        request.topics()
+                .add(new CreateTopicsRequestData.CreatableTopic()
+                        .setName("shop.late")
+                        .setNumPartitions(1)
+                        .setReplicationFactor((short) -1));
+
+        assertThat(client.call(request, CreateTopicsResponseData.class).topics())
+                .extracting(result -> Errors.forCode(result.errorCode()))
+                .containsExactly(Errors.NOT_CONTROLLER);
+    }
+
+    private static DescribeConfigsRequestData.DescribeConfigsResource resource(ConfigResource.Type type, String name) {
+        return new DescribeConfigsRequestData.DescribeConfigsResource()
+                .setResourceType(type.id())
+                .setResourceName(name);
+    }
+}
