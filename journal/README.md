@@ -42,6 +42,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
 - [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
 - [tenant-isolation](tenant-isolation.md): keeping tenants apart on every API
+- [tenant-ids](tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
 - [cost-of-security](cost-of-security.md): what TLS and logins cost
 
 ## Threads and CPU

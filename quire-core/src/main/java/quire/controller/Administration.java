@@ -38,7 +38,7 @@ final class Administration {
     AdminResult execute(AdminCommand command) {
         try {
             return switch (command) {
-                case AdminCommand.CreateTopic create -> catalog.create(create, nextProducerId);
+                case AdminCommand.CreateTopic create -> tenants.createTopic(create, nextProducerId);
                 case AdminCommand.DeleteTopic(long number) -> catalog.delete(number);
                 case AdminCommand.GrowTopic grow -> catalog.grow(grow);
                 case AdminCommand.ConfigureTopic configure -> catalog.configure(configure);

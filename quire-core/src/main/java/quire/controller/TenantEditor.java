@@ -3,9 +3,9 @@ package quire.controller;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
 import quire.model.Change;
@@ -13,6 +13,7 @@ import quire.model.Login;
 import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
+import quire.model.TenantId;
 import quire.model.Tenants;
 import quire.model.Topic;
 
@@ -23,7 +24,7 @@ final class TenantEditor {
     private final Tenants committed;
     private final CatalogEditor topics;
     private final Draft draft;
-    private final Map<String, Optional<Tenant>> edited = new HashMap<>();
+    private final Map<String, Tenant> edited = new HashMap<>();
 
     TenantEditor(Tenants committed, CatalogEditor topics, Draft draft) {
         this.committed = committed;
@@ -33,7 +34,7 @@ final class TenantEditor {
 
     AdminResult execute(TenantCommand command) {
         return switch (command) {
-            case TenantCommand.Create(Tenant tenant) -> create(tenant);
+            case TenantCommand.Create(Tenant tenant, long salt) -> create(tenant, salt);
             case TenantCommand.Delete(String name, boolean withTopics) -> delete(name, withTopics);
             case TenantCommand.PutLogin(Login login) -> edit(login.tenant(), tenant -> tenant.with(login));
             case TenantCommand.Revoke(String login) -> edit(Login.tenantOf(login), tenant -> tenant.without(login));
@@ -41,13 +42,25 @@ final class TenantEditor {
         };
     }
 
-    private AdminResult create(Tenant tenant) {
+    /**
+     * A node may not have heard of a tenant's deletion, and a request may outlast it. Without this, the topic would belong
+     * to no tenant and be under no quota, or would be the next one's.
+     */
+    AdminResult createTopic(AdminCommand.CreateTopic command, long nextProducerId) {
+        String name = Topic.tenantOf(command.name());
+        return command.tenantId() == TenantId.NONE
+                        || command.tenantId() == idOf(name).value()
+                ? topics.create(command, nextProducerId)
+                : AdminResult.refused(Code.NOT_FOUND, "tenant " + name + " has been deleted");
+    }
+
+    private AdminResult create(Tenant tenant, long salt) {
         Tenant existing = current(tenant.name());
         if (existing == null) {
-            return put(tenant);
+            return put(tenant.withId(idOf(tenant.name()).afterCreation(salt)));
         }
         // Verifiers are salted, so only a retry brings the same ones.
-        return existing.equals(tenant)
+        return existing.equals(tenant.withId(existing.id()))
                 ? AdminResult.OK
                 : AdminResult.refused(Code.ALREADY_EXISTS, "tenant " + tenant.name() + " already exists");
     }
@@ -63,8 +76,8 @@ final class TenantEditor {
                     "tenant " + name + " still has " + owned.size() + " topics; delete them first, or with it");
         }
         owned.forEach(topic -> topics.delete(topic.number()));
-        if (current(name) != null) {
-            edited.put(name, Optional.empty());
+        if (current(name) != null || !owned.isEmpty()) {
+            edited.put(name, Tenant.afterDeletion(name, idOf(name)));
             draft.add(new Change.RemoveTenant(name));
         }
         return AdminResult.OK;
@@ -78,10 +91,11 @@ final class TenantEditor {
                 && topics.topicsOf(name).isEmpty()) {
             return notFound(name);
         }
-        Map<Quota, Long> quotas = new HashMap<>(tenant == null ? Map.of() : tenant.quotas());
+        Tenant row = tenant != null ? tenant : new Tenant(name, List.of(), Map.of()).withId(idOf(name));
+        Map<Quota, Long> quotas = new HashMap<>(row.quotas());
         quotas.putAll(limits);
         quotas.values().removeIf(limit -> limit < 0);
-        return put(new Tenant(name, tenant == null ? List.of() : tenant.logins(), quotas));
+        return put(row.withQuotas(quotas));
     }
 
     private AdminResult edit(String name, UnaryOperator<Tenant> change) {
@@ -105,14 +119,19 @@ final class TenantEditor {
                     Code.INVALID,
                     "%s can have %d logins, named %s or %s.LABEL".formatted(name, MAX_LOGINS, name, name));
         }
-        edited.put(name, Optional.of(tenant));
+        edited.put(name, tenant);
         draft.add(new Change.PutTenant(tenant));
         return AdminResult.OK;
     }
 
     private @Nullable Tenant current(String name) {
-        return edited.getOrDefault(name, Optional.ofNullable(committed.named(name)))
-                .orElse(null);
+        Tenant tenant = edited.getOrDefault(name, committed.named(name));
+        return tenant == null || tenant.deleted() ? null : tenant;
+    }
+
+    private TenantId idOf(String name) {
+        Tenant tenant = edited.get(name);
+        return tenant == null ? committed.idOf(name) : tenant.id();
     }
 
     private static AdminResult notFound(String name) {

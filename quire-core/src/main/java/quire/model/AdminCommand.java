@@ -18,8 +18,14 @@ public sealed interface AdminCommand
      * The caller has validated the name and settings.
      *
      * @param salt random; becomes half of the topic's id, and tells a retry from a clash
+     * @param tenantId of the tenant that asks, which must still exist; {@link TenantId#NONE} if no tenant does
      */
-    record CreateTopic(String name, int partitions, Map<String, String> settings, long salt) implements AdminCommand {}
+    record CreateTopic(String name, int partitions, Map<String, String> settings, long salt, long tenantId)
+            implements AdminCommand {
+        public CreateTopic(String name, int partitions, Map<String, String> settings, long salt) {
+            this(name, partitions, settings, salt, TenantId.NONE);
+        }
+    }
 
     record DeleteTopic(long number) implements AdminCommand {}
 
@@ -45,7 +51,8 @@ public sealed interface AdminCommand
                         .string(c.name())
                         .int32(c.partitions())
                         .strings(c.settings())
-                        .int64(c.salt());
+                        .int64(c.salt())
+                        .int64(c.tenantId());
             case DeleteTopic c -> out.int8(1).int64(c.number());
             case GrowTopic c -> out.int8(2).int64(c.number()).int32(c.partitions());
             case ConfigureTopic c ->
@@ -61,7 +68,7 @@ public sealed interface AdminCommand
     static AdminCommand read(ByteReader in) {
         int tag = in.int8();
         return switch (tag) {
-            case 0 -> new CreateTopic(in.string(), in.int32(), in.strings(), in.int64());
+            case 0 -> new CreateTopic(in.string(), in.int32(), in.strings(), in.int64(), in.int64());
             case 1 -> new DeleteTopic(in.int64());
             case 2 -> new GrowTopic(in.int64(), in.int32());
             case 3 -> new ConfigureTopic(in.int64(), in.strings(), in.list(ByteReader::string));

@@ -149,12 +149,17 @@ public final class Catalog {
         long next = in.int64();
         List<Topic> topics = Stream.concat(in.list(Topic::read).stream(), leftOut.topics().stream())
                 .toList();
+        List<Integer> deletedNames = in.list(ByteReader::int32);
+        List<Tenant> listed = in.list(Tenant::read);
         Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
         for (Topic topic : List.copyOf(byNumber.values())) {
             if (!kept.contains(topic.number())) {
                 observer.topicChanged(remove(topic.number()), null);
             }
         }
+        // Between the two, so that no tenant is ever seen beside a topic of another tenant of its name.
+        tenants.advanceTo(
+                Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
         // In order, because a reader takes a missing topic with a lower number than a present one to be deleted.
         for (Topic topic :
                 topics.stream().sorted(Comparator.comparingLong(Topic::number)).toList()) {
@@ -167,9 +172,6 @@ public final class Catalog {
         }
         nextTopicNumber = next;
         deletedNameHashes.clear();
-        deletedNameHashes.addAll(in.list(ByteReader::int32));
-        List<Tenant> listed = in.list(Tenant::read);
-        tenants.advanceTo(
-                Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
+        deletedNameHashes.addAll(deletedNames);
     }
 }

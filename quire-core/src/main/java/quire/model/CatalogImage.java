@@ -64,7 +64,7 @@ public final class CatalogImage {
 
     /** Any thread may call it. Rows that change meanwhile spoil their shelves at worst. */
     public static CatalogImage of(Catalog catalog) {
-        return of(catalog.topics(), catalog.tenants().all());
+        return of(catalog.topics(), catalog.tenants().rows());
     }
 
     private static CatalogImage of(Collection<Topic> topics, Collection<Tenant> tenants) {

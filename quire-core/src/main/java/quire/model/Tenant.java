@@ -8,9 +8,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A tenant's row in the catalog. Topics don't need one: it is there for logins and quotas.
  *
+ * @param hasHadLogin stays true when the last login is revoked
  * @param quotas only those that were set explicitly
+ * @param deleted the row is kept only for its id, so that the next tenant of this name adopts nothing of the last
  */
-public record Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
+public record Tenant(
+        String name, TenantId id, List<Login> logins, boolean hasHadLogin, Map<Quota, Long> quotas, boolean deleted) {
     /** Names the row that holds the quotas of tenants that have none of their own. */
     public static final String DEFAULTS = "*";
 
@@ -19,7 +22,18 @@ public record Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
 
     public Tenant {
         logins = List.copyOf(logins);
+        hasHadLogin |= !logins.isEmpty();
         quotas = Map.copyOf(quotas);
+    }
+
+    /** As it is asked for. The controller gives it its id. */
+    public Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
+        this(name, TenantId.FIRST, logins, false, quotas, false);
+    }
+
+    /** What is left when the tenant that has this name and id is deleted. */
+    public static Tenant afterDeletion(String name, TenantId id) {
+        return new Tenant(name, id.afterDeletion(), List.of(), false, Map.of(), true);
     }
 
     public static boolean isLegalName(String name) {
@@ -34,25 +48,34 @@ public record Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
     }
 
     public Tenant without(String loginName) {
-        return new Tenant(
-                name,
-                logins.stream().filter(login -> !login.name().equals(loginName)).toList(),
-                quotas);
+        return withLogins(
+                logins.stream().filter(login -> !login.name().equals(loginName)).toList());
     }
 
     public Tenant with(Login login) {
-        return new Tenant(
-                name,
-                Stream.concat(without(login.name()).logins.stream(), Stream.of(login))
-                        .toList(),
-                quotas);
+        return withLogins(Stream.concat(without(login.name()).logins.stream(), Stream.of(login))
+                .toList());
+    }
+
+    private Tenant withLogins(List<Login> newLogins) {
+        return new Tenant(name, id, newLogins, hasHadLogin, quotas, deleted);
+    }
+
+    public Tenant withQuotas(Map<Quota, Long> newQuotas) {
+        return new Tenant(name, id, logins, hasHadLogin, newQuotas, deleted);
+    }
+
+    public Tenant withId(TenantId newId) {
+        return new Tenant(name, newId, logins, hasHadLogin, quotas, deleted);
     }
 
     public void write(ByteWriter out) {
-        Quota.write(quotas, out.string(name).list(logins, Login::write));
+        id.write(out.string(name));
+        Quota.write(quotas, out.list(logins, Login::write).bool(hasHadLogin));
+        out.bool(deleted);
     }
 
     public static Tenant read(ByteReader in) {
-        return new Tenant(in.string(), in.list(Login::read), Quota.read(in));
+        return new Tenant(in.string(), TenantId.read(in), in.list(Login::read), in.bool(), Quota.read(in), in.bool());
     }
 }

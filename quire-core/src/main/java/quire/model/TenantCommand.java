@@ -6,9 +6,14 @@ import java.util.Map;
 public sealed interface TenantCommand extends AdminCommand {
     int FIRST_TAG = 32;
 
-    record Create(Tenant tenant) implements TenantCommand {}
+    /** @param salt random; becomes the tenant's id */
+    record Create(Tenant tenant, long salt) implements TenantCommand {}
 
-    /** @param withTopics without it, a tenant that has topics is kept, so that no later namesake inherits them */
+    /**
+     * The tenant's groups go with it.
+     *
+     * @param withTopics without it, a tenant that has topics is kept, so that no later namesake inherits them
+     */
     record Delete(String tenant, boolean withTopics) implements TenantCommand {}
 
     /** Adds a login, or replaces the one of that name. */
@@ -21,7 +26,7 @@ public sealed interface TenantCommand extends AdminCommand {
 
     static void write(TenantCommand command, ByteWriter out) {
         switch (command) {
-            case Create c -> c.tenant().write(out.int8(FIRST_TAG));
+            case Create c -> c.tenant().write(out.int8(FIRST_TAG).int64(c.salt()));
             case Delete c -> out.int8(FIRST_TAG + 1).string(c.tenant()).bool(c.withTopics());
             case PutLogin c -> c.login().write(out.int8(FIRST_TAG + 2));
             case Revoke c -> out.int8(FIRST_TAG + 3).string(c.login());
@@ -31,7 +36,10 @@ public sealed interface TenantCommand extends AdminCommand {
 
     static TenantCommand read(int tag, ByteReader in) {
         return switch (tag - FIRST_TAG) {
-            case 0 -> new Create(Tenant.read(in));
+            case 0 -> {
+                long salt = in.int64();
+                yield new Create(Tenant.read(in), salt);
+            }
             case 1 -> new Delete(in.string(), in.bool());
             case 2 -> new PutLogin(Login.read(in));
             case 3 -> new Revoke(in.string());

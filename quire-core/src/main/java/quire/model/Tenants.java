@@ -20,11 +20,23 @@ public final class Tenants {
     }
 
     public @Nullable Tenant named(String name) {
-        return byName.get(name);
+        Tenant tenant = byName.get(name);
+        return tenant == null || tenant.deleted() ? null : tenant;
     }
 
-    /** A live view, in no particular order. It may include the row of {@link Tenant#DEFAULTS}. */
-    public Collection<Tenant> all() {
+    /** Every name has one, whether or not it has a row. */
+    public TenantId idOf(String name) {
+        Tenant tenant = byName.get(name);
+        return tenant == null ? TenantId.FIRST : tenant.id();
+    }
+
+    /** In no particular order. It may include the row of {@link Tenant#DEFAULTS}. */
+    public List<Tenant> all() {
+        return byName.values().stream().filter(tenant -> !tenant.deleted()).toList();
+    }
+
+    /** A live view that also has the rows of deleted tenants. */
+    public Collection<Tenant> rows() {
         return Collections.unmodifiableCollection(byName.values());
     }
 
@@ -33,14 +45,14 @@ public final class Tenants {
         return tenant == null ? null : tenant.login(name);
     }
 
-    /** The tenant's own limit, else the operator's default, else the built-in one if the tenant can log in. */
+    /** The tenant's own limit, else the operator's default, else the built-in one if the tenant has ever had a login. */
     public long limit(String name, Quota quota) {
         if (name.equals(Topic.GROUPS)) {
             return Quota.UNLIMITED;
         }
         Tenant tenant = byName.get(name);
         Tenant defaults = byName.get(Tenant.DEFAULTS);
-        long fallback = tenant == null || tenant.logins().isEmpty() ? Quota.UNLIMITED : quota.builtIn();
+        long fallback = tenant == null || !tenant.hasHadLogin() ? Quota.UNLIMITED : quota.builtIn();
         if (defaults != null) {
             fallback = defaults.quotas().getOrDefault(quota, fallback);
         }
@@ -53,8 +65,7 @@ public final class Tenants {
     }
 
     void remove(String name) {
-        byName.remove(name);
-        version++;
+        put(Tenant.afterDeletion(name, idOf(name)));
     }
 
     void write(ByteWriter out) {
@@ -64,9 +75,9 @@ public final class Tenants {
     /** Catches up with a later copy in place, so that no login is ever missing by mistake. */
     void advanceTo(List<Tenant> later) {
         Set<String> kept = later.stream().map(Tenant::name).collect(Collectors.toSet());
-        List.copyOf(byName.keySet()).stream()
-                .filter(name -> !kept.contains(name))
-                .forEach(this::remove);
+        if (byName.keySet().retainAll(kept)) {
+            version++;
+        }
         later.forEach(this::put);
     }
 }

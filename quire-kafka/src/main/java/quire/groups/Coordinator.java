@@ -3,6 +3,7 @@ package quire.groups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -14,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.Standing;
+import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.model.Topic;
 
@@ -62,32 +64,41 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     }
 
     /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */
-    <T> CompletableFuture<T> ask(String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
-        return ask(groupId, question, _ -> false);
+    <T> CompletableFuture<T> ask(
+            Caller caller, String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+        return ask(caller, groupId, question, _ -> false);
     }
 
     /**
      * The same, but waits a little for a shard that is loading, and so may be overtaken by later requests. Clients that
      * are told to come back do so slowly, and kafkajs restarts its consumer.
      */
-    <T> CompletableFuture<T> askOnceLoaded(String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
-        return askUntil(System.nanoTime() + LOAD_PATIENCE.toNanos(), groupId, question);
+    <T> CompletableFuture<T> askOnceLoaded(
+            Caller caller, String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+        return askUntil(System.nanoTime() + LOAD_PATIENCE.toNanos(), caller, groupId, question);
     }
 
     private <T> CompletableFuture<T> askUntil(
-            long deadlineNanos, String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
-        CompletableFuture<T> answer = ask(groupId, question);
+            long deadlineNanos,
+            Caller caller,
+            String groupId,
+            Function<GroupCoordinator, CompletableFuture<T>> question) {
+        CompletableFuture<T> answer = ask(caller, groupId, question);
         boolean loading = answer.isCompletedExceptionally()
                 && answer.exceptionNow() instanceof CoordinatorLoadInProgressException;
         return loading && System.nanoTime() - deadlineNanos < 0
                 ? answer.exceptionallyComposeAsync(
-                        _ -> askUntil(deadlineNanos, groupId, question), retry -> worker.runAfter(LOAD_POLL, retry))
+                        _ -> askUntil(deadlineNanos, caller, groupId, question),
+                        retry -> worker.runAfter(LOAD_POLL, retry))
                 : answer;
     }
 
     /** @param safeWhenStale picks the answers that need no confirming, such as those that a committed write backs */
     <T> CompletableFuture<T> ask(
-            String groupId, Function<GroupCoordinator, CompletableFuture<T>> question, Predicate<T> safeWhenStale) {
+            Caller caller,
+            String groupId,
+            Function<GroupCoordinator, CompletableFuture<T>> question,
+            Predicate<T> safeWhenStale) {
         Topic topic = shardTopic();
         if (topic == null) {
             return refuse(Errors.NOT_COORDINATOR);
@@ -98,7 +109,12 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
         if (running == null || log == null) {
             return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
         }
-        return question.apply(running.library())
+        Optional<CompletableFuture<T>> asked =
+                log.tenants().admit(caller, groupId, () -> question.apply(running.library()));
+        if (asked.isEmpty()) {
+            return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        }
+        return asked.get()
                 .thenCompose(answer -> safeWhenStale.test(answer)
                         ? CompletableFuture.completedFuture(answer)
                         : confirm(List.of(log), Errors.NOT_COORDINATOR).thenApply(_ -> answer));
@@ -111,10 +127,11 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
         var logs = new ArrayList<ShardLog>();
         for (int shard = 0; topic != null && shard < topic.partitionCount(); shard++) {
             ShardLog log = running == null ? null : running.serving(shard);
+            if (log == null ? isAssignedHere(topic, shard) : log.tenants().reloadIfAnyIsDeleted()) {
+                return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            }
             if (log != null) {
                 logs.add(log);
-            } else if (isAssignedHere(topic, shard)) {
-                return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
             }
         }
         if (running == null || logs.isEmpty()) {

@@ -53,6 +53,7 @@ final class GroupAdminApis {
     private CompletableFuture<DescribeGroupsResponseData> describe(
             RequestContext context, DescribeGroupsRequestData request) {
         return askEach(
+                        context,
                         request.groups(),
                         (library, ids) -> library.describeGroups(caller(context), ids),
                         DescribeGroupsResponse::groupError)
@@ -62,6 +63,7 @@ final class GroupAdminApis {
     private CompletableFuture<ConsumerGroupDescribeResponseData> describeConsumers(
             RequestContext context, ConsumerGroupDescribeRequestData request) {
         return askEach(
+                        context,
                         request.groupIds(),
                         (library, ids) -> library.consumerGroupDescribe(caller(context), ids),
                         (id, error) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
@@ -73,6 +75,7 @@ final class GroupAdminApis {
     private CompletableFuture<DeleteGroupsResponseData> delete(
             RequestContext context, DeleteGroupsRequestData request) {
         return this.<DeletableGroupResult>askEach(
+                        context,
                         request.groupsNames(),
                         (library, ids) -> library.deleteGroups(caller(context), ids, BufferSupplier.NO_CACHING),
                         (id, error) -> new DeletableGroupResult().setGroupId(id).setErrorCode(error.code()))
@@ -84,6 +87,7 @@ final class GroupAdminApis {
 
     /** One at a time, so that a shard that has moved fails only its own groups. */
     private <T> CompletableFuture<List<T>> askEach(
+            RequestContext context,
             List<String> groupIds,
             BiFunction<GroupCoordinator, List<String>, CompletableFuture<? extends Iterable<T>>> question,
             BiFunction<String, Errors, T> refusal) {
@@ -91,6 +95,7 @@ final class GroupAdminApis {
                 .distinct()
                 .map(id -> coordinator
                         .<T>ask(
+                                context.caller(),
                                 id,
                                 library -> question.apply(library, List.of(id))
                                         .thenApply(answers -> answers.iterator().next()))

@@ -21,6 +21,7 @@ import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
 import quire.model.Catalog;
+import quire.model.Topic;
 
 /**
  * The library's storage hooks. It names shards only by number, and acts on elections later, on its own thread. So
@@ -33,11 +34,13 @@ final class LibraryStorage
             new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 32 << 10));
 
     private final Catalog catalog;
+    private final Topic topic;
     private final Map<Integer, Queue<ShardLog>> offered = new ConcurrentHashMap<>();
     private final Map<Integer, ShardLog> loaded = new ConcurrentHashMap<>();
 
-    LibraryStorage(Catalog catalog) {
+    LibraryStorage(Catalog catalog, Topic topic) {
         this.catalog = catalog;
+        this.topic = topic;
     }
 
     /** Exactly one election must follow. */
@@ -59,7 +62,7 @@ final class LibraryStorage
         ShardLog log = Objects.requireNonNull(offered.get(shard.partition())).remove();
         loaded.put(shard.partition(), log);
         try {
-            log.live().retain((key, value) -> replay(key, value, state));
+            log.live().retain((key, value) -> replay(key, value, log.tenants(), state));
         } catch (RuntimeException e) {
             log.fail();
             return CompletableFuture.failedFuture(e);
@@ -69,8 +72,12 @@ final class LibraryStorage
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Leaves out offsets of topics that were deleted while nobody coordinated the shard. */
-    private boolean replay(byte[] key, byte[] value, CoordinatorPlayback<CoordinatorRecord> state) {
+    /** Leaves out deleted tenants' groups, and offsets of topics that were deleted while nobody coordinated the shard. */
+    private boolean replay(
+            byte[] key, byte[] value, ShardTenants tenants, CoordinatorPlayback<CoordinatorRecord> state) {
+        if (!tenants.accepts(RecordFormat.groupOf(key), RecordFormat.tenantIdOf(value))) {
+            return false;
+        }
         CoordinatorRecord record = RecordFormat.read(key, value);
         if (record.value().message() instanceof OffsetCommitValue offset
                 && catalog.isDeleted(offset.topicId().getLeastSignificantBits())) {
@@ -87,7 +94,12 @@ final class LibraryStorage
 
     @Override
     public byte @Nullable [] serializeValue(CoordinatorRecord record) {
-        return RecordFormat.valueOf(record);
+        if (record.value() == null) {
+            return null;
+        }
+        String groupId = RecordFormat.groupOf(serializeKey(record));
+        ShardLog log = Objects.requireNonNull(loaded.get(Shards.shardOf(groupId, topic)));
+        return RecordFormat.valueOf(record, log.tenants().stampFor(groupId));
     }
 
     @Override

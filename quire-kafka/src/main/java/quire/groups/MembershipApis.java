@@ -53,6 +53,7 @@ final class MembershipApis {
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         return coordinator
                 .askOnceLoaded(
+                        context.caller(),
                         request.groupId(),
                         library -> library.joinGroup(caller(context), normal, BufferSupplier.NO_CACHING))
                 .exceptionally(failure -> new JoinGroupResponseData()
@@ -67,6 +68,7 @@ final class MembershipApis {
         }
         return coordinator
                 .askOnceLoaded(
+                        context.caller(),
                         request.groupId(),
                         library -> library.syncGroup(caller(context), request, BufferSupplier.NO_CACHING))
                 .exceptionally(failure -> new SyncGroupResponseData()
@@ -79,6 +81,7 @@ final class MembershipApis {
     private CompletableFuture<HeartbeatResponseData> heartbeat(RequestContext context, HeartbeatRequestData request) {
         return coordinator
                 .ask(
+                        context.caller(),
                         request.groupId(),
                         library -> library.heartbeat(caller(context), request),
                         response -> response.errorCode() == Errors.NONE.code())
@@ -99,7 +102,7 @@ final class MembershipApis {
                         .setMembers(
                                 List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(request.memberId())));
         return coordinator
-                .ask(request.groupId(), library -> library.leaveGroup(caller(context), normal))
+                .ask(context.caller(), request.groupId(), library -> library.leaveGroup(caller(context), normal))
                 .thenApply(response -> new LeaveGroupResponse(response, context.version()).data());
     }
 
@@ -107,6 +110,7 @@ final class MembershipApis {
             RequestContext context, ConsumerGroupHeartbeatRequestData request) {
         return coordinator
                 .ask(
+                        context.caller(),
                         request.groupId(),
                         library -> library.consumerGroupHeartbeat(caller(context), request),
                         response -> response.errorCode() == Errors.NONE.code() && response.assignment() == null)

@@ -48,6 +48,7 @@ final class OffsetCommitApi {
         List<Unknown> unknown = takeOutUnknown(request, context.caller());
         CompletableFuture<OffsetCommitResponseData> committed = coordinator
                 .ask(
+                        context.caller(),
                         request.groupId(),
                         library -> library.commitOffsets(caller(context), request, BufferSupplier.NO_CACHING),
                         OffsetCommitApi::wasWritten)

@@ -29,6 +29,7 @@ record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
             RequestContext context, OffsetDeleteRequestData request) {
         List<Unknown> unknown = takeOutUnknown(request, context.caller());
         CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(
+                context.caller(),
                 request.groupId(),
                 library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
         return unknown.isEmpty()

@@ -73,13 +73,16 @@ final class OffsetFetchApi {
             return CompletableFuture.failedFuture(Errors.UNKNOWN_MEMBER_ID.exception());
         }
         if (group.topics() == null) {
-            return coordinator.askOnceLoaded(group.groupId(), library -> fetchAll(library, context, group, stable));
+            return coordinator.askOnceLoaded(
+                    context.caller(), group.groupId(), library -> fetchAll(library, context, group, stable));
         }
         boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
         return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
                         ? coordinator.askOnceLoaded(
-                                group.groupId(), library -> fetchListed(library, context, group, stable))
+                                context.caller(),
+                                group.groupId(),
+                                library -> fetchListed(library, context, group, stable))
                         : CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()));
     }
 

@@ -1,5 +1,7 @@
 package quire.groups;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -9,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The library's records as a shard's log holds them. Keys are Kafka's. A value is Kafka's too, followed by what that
- * leaves out: the topic's id, if the record is an offset with a retention time of its own.
+ * leaves out: the topic's id, if the record is an offset with a retention time of its own, and then the tenant's id.
  */
 final class RecordFormat {
     private static final GroupCoordinatorRecordSerde KAFKA = new GroupCoordinatorRecordSerde();
@@ -22,18 +24,26 @@ final class RecordFormat {
         return KAFKA.serializeKey(record);
     }
 
-    /** Null for a tombstone. */
-    static byte @Nullable [] valueOf(CoordinatorRecord record) {
+    /** For any record but a tombstone. */
+    static byte[] valueOf(CoordinatorRecord record, long tenantId) {
         byte[] value = KAFKA.serializeValue(record);
         OffsetCommitValue offset = offsetWithoutRoomForTopicId(record);
-        if (offset == null) {
-            return value;
+        ByteBuffer out = ByteBuffer.allocate(value.length + (offset == null ? 0 : TOPIC_ID_BYTES) + Long.BYTES)
+                .put(value);
+        if (offset != null) {
+            out.putLong(offset.topicId().getMostSignificantBits())
+                    .putLong(offset.topicId().getLeastSignificantBits());
         }
-        return ByteBuffer.allocate(value.length + TOPIC_ID_BYTES)
-                .put(value)
-                .putLong(offset.topicId().getMostSignificantBits())
-                .putLong(offset.topicId().getLeastSignificantBits())
-                .array();
+        return out.putLong(tenantId).array();
+    }
+
+    /** Every key is its record's type, then the group's name after its length, and then whatever the type adds. */
+    static String groupOf(byte[] key) {
+        return new String(key, 2 * Short.BYTES, ByteBuffer.wrap(key).getShort(Short.BYTES), UTF_8);
+    }
+
+    static long tenantIdOf(byte[] value) {
+        return ByteBuffer.wrap(value).getLong(value.length - Long.BYTES);
     }
 
     static CoordinatorRecord read(byte[] key, byte[] value) {

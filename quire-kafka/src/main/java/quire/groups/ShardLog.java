@@ -34,6 +34,7 @@ final class ShardLog {
     private final Topic topic;
     private final int shard;
     private final LiveRecords live;
+    private final ShardTenants tenants;
     private final Runnable onFailure;
     private final CompletableFuture<Void> settled = new CompletableFuture<>();
 
@@ -60,11 +61,16 @@ final class ShardLog {
         this.live = contents.live();
         this.nextOffset = contents.nextOffset();
         this.logBytes = contents.logBytes();
+        this.tenants = new ShardTenants(broker.cluster().catalog().tenants(), this::fail);
         this.onFailure = onFailure;
     }
 
     LiveRecords live() {
         return live;
+    }
+
+    ShardTenants tenants() {
+        return tenants;
     }
 
     ElapsedTime time() {

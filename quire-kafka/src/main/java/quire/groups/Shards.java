@@ -21,6 +21,7 @@ import quire.model.Topic;
 final class Shards implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+    private static final Duration TENANT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
     private final Broker broker;
     private final Topic topic;
@@ -34,7 +35,7 @@ final class Shards implements Broker.Listener, AutoCloseable {
         this.broker = broker;
         this.topic = topic;
         this.worker = worker;
-        this.storage = new LibraryStorage(broker.cluster().catalog());
+        this.storage = new LibraryStorage(broker.cluster().catalog(), topic);
         this.library = Library.start(topic.partitionCount(), storage, expiryCheckInterval);
         this.feed = new CatalogFeed(broker.cluster().catalog(), library);
         this.shards =
@@ -47,7 +48,19 @@ final class Shards implements Broker.Listener, AutoCloseable {
         broker.listen(started);
         started.feed.start();
         started.shards.forEach(Shard::followLeadership);
+        started.dropDeletedTenants(-1);
         return started;
+    }
+
+    /** This only frees their memory. Requests never wait for it, since each one makes the same check. */
+    private void dropDeletedTenants(long versionChecked) {
+        long version = broker.cluster().catalog().tenants().version();
+        for (Shard shard : shards) {
+            if (version != versionChecked && shard.serving instanceof ShardLog log) {
+                log.tenants().reloadIfAnyIsDeleted();
+            }
+        }
+        worker.runAfter(TENANT_CHECK_INTERVAL, () -> dropDeletedTenants(version));
     }
 
     /** The same as the library's own choice. */
@@ -166,6 +179,7 @@ final class Shards implements Broker.Listener, AutoCloseable {
             tenure = null;
             serving = null;
             if (log != null) {
+                log.tenants().close();
                 settled = log.end();
                 library.onResignation(index, OptionalInt.empty());
             }

@@ -2,12 +2,14 @@ package quire.kafka;
 
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
-import quire.model.Login;
 import quire.model.Tenant;
+import quire.model.TenantId;
+import quire.model.Tenants;
 import quire.model.Topic;
 
 /**
- * Whose connection it is, and so which topics and groups exist for it.
+ * Whose connection it is, and so which topics and groups exist for it. Once its tenant has been deleted none do, even for
+ * a request that is under way, and whoever has the name by then.
  *
  * @param tenant null for an operator, and for everybody while authentication is off
  */
@@ -19,14 +21,34 @@ public record Caller(KafkaPrincipal principal, @Nullable String tenant) {
 
     private static final String LOGIN = "Login";
 
-    public static Caller loggedInAs(String login) {
-        String tenant = Login.tenantOf(login);
-        return new Caller(new KafkaPrincipal(LOGIN, login), tenant.equals(Tenant.OPERATOR) ? null : tenant);
+    /** Carries the tenant's id through Kafka's classes, which pass on only a principal. */
+    private static final class TenantPrincipal extends KafkaPrincipal {
+        final String tenant;
+        final long id;
+        final Tenants tenants;
+
+        TenantPrincipal(String login, Tenant tenant, Tenants tenants) {
+            super(LOGIN, login);
+            this.tenant = tenant.name();
+            this.id = tenant.id().value();
+            this.tenants = tenants;
+        }
+    }
+
+    public static Caller operator(String login) {
+        return new Caller(new KafkaPrincipal(LOGIN, login), null);
+    }
+
+    public static Caller tenant(String login, Tenant tenant, Tenants tenants) {
+        return of(new TenantPrincipal(login, tenant, tenants));
     }
 
     public static Caller of(KafkaPrincipal principal) {
+        if (principal instanceof TenantPrincipal known) {
+            return new Caller(principal, known.tenant);
+        }
         if (principal.getPrincipalType().equals(LOGIN)) {
-            return loggedInAs(principal.getName());
+            return new Caller(principal, null);
         }
         return principal.equals(KafkaPrincipal.ANONYMOUS) ? ANYONE : NOBODY;
     }
@@ -35,13 +57,24 @@ public record Caller(KafkaPrincipal principal, @Nullable String tenant) {
         return tenant == null;
     }
 
+    /** {@link TenantId#NONE} unless a tenant has logged in. */
+    public long tenantId() {
+        return principal instanceof TenantPrincipal known ? known.id : TenantId.NONE;
+    }
+
+    /** False once the tenant has been deleted. While it is true, all that was read from the catalog before is its own. */
+    public boolean isCurrent() {
+        return !(principal instanceof TenantPrincipal known)
+                || known.tenants.idOf(known.tenant).value() == known.id;
+    }
+
     /** Goes by the name alone, so that a refusal says nothing of whether the topic or group exists. */
     public boolean mayName(String name) {
-        return tenant == null || (tenant.equals(Topic.tenantOf(name)) && !InternalTopics.contains(name));
+        return tenant == null || (tenant.equals(Topic.tenantOf(name)) && !InternalTopics.contains(name) && isCurrent());
     }
 
     /** Another tenant's topic is as good as missing. */
     public @Nullable Topic see(@Nullable Topic topic) {
-        return tenant == null || topic == null || tenant.equals(topic.tenant()) ? topic : null;
+        return tenant == null || topic == null || (tenant.equals(topic.tenant()) && isCurrent()) ? topic : null;
     }
 }

@@ -29,8 +29,13 @@ import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
+import quire.model.Login;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantId;
+import quire.model.Tenants;
 import quire.model.Topic;
 
 /** A cluster of one node that keeps everything in memory, with switches for the troubles that a real one meets. */
@@ -53,6 +58,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private volatile Map<Integer, CompletableFuture<Void>> suspects = Map.of();
     private volatile Standing standing = Standing.SERVING;
 
+    volatile long lastCreatorId;
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
     final AtomicLong leadershipLookups = new AtomicLong();
@@ -87,6 +93,15 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         administer(List.of(new AdminCommand.CreateTopic(name, partitions, Map.of(), 7)), 0)
                 .join();
         return Objects.requireNonNull(cluster.catalog().topic(name));
+    }
+
+    /** Creates the tenant, or replaces its logins and quotas. */
+    public void putTenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
+        Tenants tenants = cluster.catalog().tenants();
+        TenantId id = tenants.named(name) == null
+                ? tenants.idOf(name).afterCreation(1000 * cluster.version())
+                : tenants.idOf(name);
+        change(new Change.PutTenant(new Tenant(name, logins, quotas).withId(id)));
     }
 
     public void addNode(int id, int port) {
@@ -239,7 +254,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     private AdminResult carryOut(AdminCommand command) {
         return switch (command) {
-            case AdminCommand.CreateTopic(String name, int partitions, var settings, long salt) -> {
+            case AdminCommand.CreateTopic(String name, int partitions, var settings, long salt, long tenantId) -> {
+                lastCreatorId = tenantId;
                 if (cluster.catalog().topic(name) != null) {
                     yield AdminResult.refused(AdminResult.Code.ALREADY_EXISTS, "it exists already");
                 }

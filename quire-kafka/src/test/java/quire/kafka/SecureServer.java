@@ -28,10 +28,8 @@ import org.apache.kafka.common.protocol.Errors;
 import quire.groups.Groups;
 import quire.kafka.KafkaConfig.Limits;
 import quire.kafka.KafkaConfig.NewTopics;
-import quire.model.Change;
 import quire.model.Login;
 import quire.model.Quota;
-import quire.model.Tenant;
 import quire.model.Topic;
 import quire.security.ClientLogin;
 import quire.security.DevelopmentSecrets;
@@ -77,7 +75,7 @@ final class SecureServer implements AutoCloseable {
     }
 
     void setQuotas(String tenant, Map<Quota, Long> quotas) {
-        broker.change(new Change.PutTenant(new Tenant(tenant, List.of(new Login(tenant, VERIFIER)), quotas)));
+        broker.putTenant(tenant, List.of(new Login(tenant, VERIFIER)), quotas);
     }
 
     /** A client that hasn't logged in. */

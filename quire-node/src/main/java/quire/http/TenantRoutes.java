@@ -1,6 +1,7 @@
 package quire.http;
 
 import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import quire.security.Verifier;
 
 /** The URLs about tenants. Passwords never come this way, only their verifiers. Calls block. */
 record TenantRoutes(NodeView node, Orders orders) {
+    private static final SecureRandom SALTS = new SecureRandom();
+
     Response list() {
         Catalog catalog = syncedCatalog();
         return Response.json(catalog.tenants().all().stream()
@@ -45,7 +48,7 @@ record TenantRoutes(NodeView node, Orders orders) {
         List<AdminCommand> commands = Stream.of(request.json(TenantReport.Wanted[].class))
                 .<AdminCommand>map(wanted -> {
                     List<Login> logins = wanted.verifier() == null ? List.of() : List.of(login(wanted));
-                    return new TenantCommand.Create(new Tenant(nameOf(wanted), logins, Map.of()));
+                    return new TenantCommand.Create(new Tenant(nameOf(wanted), logins, Map.of()), SALTS.nextLong());
                 })
                 .toList();
         return Response.json(orders.giveAll(request, commands).join().stream()

@@ -91,7 +91,10 @@ final class Commands {
         Errors error = switch (result.code()) {
             case OK -> Errors.NONE;
             case ALREADY_EXISTS -> Errors.TOPIC_ALREADY_EXISTS;
-            case NOT_FOUND -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            case NOT_FOUND ->
+                command instanceof AdminCommand.CreateTopic
+                        ? Errors.TOPIC_AUTHORIZATION_FAILED
+                        : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case INVALID ->
                 command instanceof AdminCommand.ConfigureTopic ? Errors.INVALID_CONFIG : Errors.INVALID_PARTITIONS;
             case TOO_FEW_NODES -> Errors.INVALID_REPLICATION_FACTOR;

@@ -26,6 +26,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.ApiHandler;
+import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.kafka.KafkaConfig;
 import quire.kafka.RequestContext;
@@ -59,10 +60,10 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     }
 
     /** Creates these topics if mentioning a topic may. False if one that is still missing may yet appear. */
-    public CompletableFuture<Boolean> createMentioned(List<String> names) {
+    public CompletableFuture<Boolean> createMentioned(List<String> names, Caller caller) {
         List<AdminCommand> commands = names.stream()
                 .filter(name -> config.newTopics().autoCreate() && isLegalName(name) && !InternalTopics.contains(name))
-                .<AdminCommand>map(name -> creation(name, config.newTopics().partitions(), Map.of()))
+                .<AdminCommand>map(name -> creation(name, config.newTopics().partitions(), Map.of(), caller))
                 .toList();
         if (commands.isEmpty()) {
             return CompletableFuture.completedFuture(true);
@@ -85,7 +86,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
             for (CreatableTopic topic : request.topics()) {
                 var result = new CreatableTopicResult().setName(topic.name());
                 response.topics().add(result);
-                commands.add(() -> checkCreation(topic, request, repeated, topics), error -> {
+                commands.add(() -> checkCreation(topic, request, repeated, topics, context.caller()), error -> {
                     result.setErrorCode(error.error().code()).setErrorMessage(error.message());
                     if (error.isSuccess()) {
                         describeCreated(topic, result);
@@ -101,7 +102,11 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     }
 
     private AdminCommand checkCreation(
-            CreatableTopic topic, CreateTopicsRequestData request, Set<String> repeated, SyncedTopics topics) {
+            CreatableTopic topic,
+            CreateTopicsRequestData request,
+            Set<String> repeated,
+            SyncedTopics topics,
+            Caller caller) {
         org.apache.kafka.common.internals.Topic.validate(topic.name());
         refuseIfInternal(topic.name());
         if (repeated.contains(topic.name())) {
@@ -117,7 +122,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
         if (request.validateOnly() && topics.isTaken(topic.name())) {
             throw Errors.TOPIC_ALREADY_EXISTS.exception("Topic '%s' already exists.".formatted(topic.name()));
         }
-        return creation(topic.name(), checkCount(partitionsOf(topic), 0), settingsOf(topic));
+        return creation(topic.name(), checkCount(partitionsOf(topic), 0), settingsOf(topic), caller);
     }
 
     private int partitionsOf(CreatableTopic topic) {
@@ -132,9 +137,8 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
         return settings;
     }
 
-    private static AdminCommand creation(String name, int partitions, Map<String, String> settings) {
-
-        return new AdminCommand.CreateTopic(name, partitions, settings, TopicIds.newSalt());
+    private static AdminCommand creation(String name, int partitions, Map<String, String> settings, Caller caller) {
+        return new AdminCommand.CreateTopic(name, partitions, settings, TopicIds.newSalt(), caller.tenantId());
     }
 
     private void describeCreated(CreatableTopic wanted, CreatableTopicResult result) {

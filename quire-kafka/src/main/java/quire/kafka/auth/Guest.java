@@ -39,6 +39,7 @@ final class Guest implements Visitor {
     private @Nullable Login login;
     private Caller caller = Caller.NOBODY;
     private int secondsWaited;
+    private long tenantsVersionChecked = -1;
     private boolean bare;
     private boolean gone;
 
@@ -69,8 +70,21 @@ final class Guest implements Visitor {
     }
 
     @Override
+    public boolean isRevoked() {
+        long version = lobby.tenants.version();
+        if (login == null || version == tenantsVersionChecked) {
+            return false;
+        }
+        boolean revoked = mustLeave();
+        tenantsVersionChecked = revoked ? tenantsVersionChecked : version;
+        return revoked;
+    }
+
+    @Override
     public boolean mustLeave() {
-        return login == null ? ++secondsWaited > SECONDS_TO_LOG_IN : !lobby.logins.isCurrent(login);
+        return login == null
+                ? ++secondsWaited > SECONDS_TO_LOG_IN
+                : !(lobby.logins.isCurrent(login) && caller.isCurrent());
     }
 
     @Override
@@ -141,8 +155,8 @@ final class Guest implements Visitor {
     }
 
     private boolean admit(Login accepted) {
-        Caller known = Caller.loggedInAs(accepted.name());
-        if (gone) {
+        Caller known = lobby.callerFor(accepted);
+        if (gone || known == null) {
             return false;
         }
         if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant())) {

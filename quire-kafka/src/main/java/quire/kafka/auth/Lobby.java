@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Route;
@@ -17,6 +18,8 @@ import quire.kafka.net.Routes;
 import quire.kafka.net.Visitor;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.Login;
+import quire.model.Tenant;
 import quire.model.Tenants;
 import quire.security.Logins;
 import quire.security.Tls;
@@ -31,6 +34,7 @@ public final class Lobby implements Visitor.Reception {
 
     final Tls tls;
     final Logins logins;
+    final Tenants tenants;
     final Routes forMembers;
     final Routes forStrangers;
     private final Accounts accounts;
@@ -40,6 +44,7 @@ public final class Lobby implements Visitor.Reception {
     public Lobby(Tls tls, Tenants tenants, Accounts accounts, List<Route> routes) {
         this.tls = tls;
         this.logins = new Logins(tls, tenants);
+        this.tenants = tenants;
         this.accounts = accounts;
         Route handshake = login(
                 ApiKeys.SASL_HANDSHAKE, (exchange, body) -> guestOf(exchange).choose(exchange, body));
@@ -75,6 +80,16 @@ public final class Lobby implements Visitor.Reception {
     synchronized void exit(InetAddress from) {
         waiting--;
         waitingByOrigin.computeIfPresent(Logins.originOf(from), (_, count) -> count == 1 ? null : count - 1);
+    }
+
+    /** Null if the login has gone since its password was checked. */
+    @Nullable
+    Caller callerFor(Login login) {
+        if (login.tenant().equals(Tenant.OPERATOR)) {
+            return Caller.operator(login.name());
+        }
+        Tenant tenant = tenants.named(login.tenant());
+        return tenant != null && tenant.logins().contains(login) ? Caller.tenant(login.name(), tenant, tenants) : null;
     }
 
     private static Route login(ApiKeys key, Endpoint endpoint) {

@@ -63,7 +63,9 @@ public final class Directory {
 
     public List<Topic> topics() {
         String tenant = caller.tenant();
-        return tenant == null ? List.copyOf(catalog().topics()) : catalog().topicsOf(tenant);
+        List<Topic> topics =
+                tenant == null ? List.copyOf(catalog().topics()) : catalog().topicsOf(tenant);
+        return caller.isCurrent() ? topics : List.of();
     }
 
     public Broker broker() {

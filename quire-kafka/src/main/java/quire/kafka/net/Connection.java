@@ -182,6 +182,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!whole) {
             return Progress.NEEDS_BYTES;
         }
+        if (visitor.isRevoked()) {
+            drop("its login has been revoked");
+            return Progress.BLOCKED;
+        }
         intake.start(lane, outbox);
         return Progress.STARTED;
     }

@@ -19,6 +19,11 @@ public interface Visitor {
         return false;
     }
 
+    /** Asked before each request, so it must be quick. */
+    default boolean isRevoked() {
+        return false;
+    }
+
     /** Asked about once a second. */
     default boolean mustLeave() {
         return false;

@@ -103,7 +103,7 @@ public final class MetadataApi implements Endpoint {
                 .sync()
                 .thenComposeAsync(
                         synced -> synced && request.allowAutoTopicCreation()
-                                ? admin.createMentioned(missingNames(wanted))
+                                ? admin.createMentioned(missingNames(wanted), directory.caller())
                                 : CompletableFuture.completedFuture(synced),
                         exchange.context().executor())
                 .thenComposeAsync(

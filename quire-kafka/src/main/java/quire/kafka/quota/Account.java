@@ -2,6 +2,7 @@ package quire.kafka.quota;
 
 import java.util.Arrays;
 import quire.model.Quota;
+import quire.model.Tenant;
 import quire.model.Tenants;
 import quire.security.TokenBucket;
 
@@ -13,6 +14,7 @@ final class Account {
     private static final int RATES = Quota.REQUESTS.ordinal() + 1;
 
     private final String tenant;
+    private final long tenantId;
     private final Tenants tenants;
     private final StoredBytes storedBytes;
     private final long[] limits = new long[QUOTAS.length];
@@ -23,10 +25,17 @@ final class Account {
 
     Account(String tenant, Tenants tenants, StoredBytes storedBytes) {
         this.tenant = tenant;
+        this.tenantId = tenants.idOf(tenant).value();
         this.tenants = tenants;
         this.storedBytes = storedBytes;
         long now = System.nanoTime();
         Arrays.setAll(buckets, _ -> new TokenBucket(now));
+    }
+
+    /** Whether its tenant has been deleted, and another has been given the name. */
+    boolean isSuperseded() {
+        Tenant current = tenants.named(tenant);
+        return current != null && !current.id().owns(tenantId);
     }
 
     synchronized void spend(Quota rate, long amount) {

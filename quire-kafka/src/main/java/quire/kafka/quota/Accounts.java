@@ -7,6 +7,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.model.Quota;
@@ -39,8 +40,17 @@ public final class Accounts {
     }
 
     Account of(String tenant) {
-        Account account = byTenant.get(tenant);
+        Account account = find(tenant);
         return account != null ? account : open(tenant);
+    }
+
+    private @Nullable Account find(String tenant) {
+        Account account = byTenant.get(tenant);
+        if (account != null && account.isSuperseded()) {
+            byTenant.remove(tenant, account);
+            return null;
+        }
+        return account;
     }
 
     /** Prunes each time that the accounts have doubled, so that it costs little for each and needs no timer. */
@@ -76,7 +86,7 @@ public final class Accounts {
     }
 
     public Usage usage(String tenant) {
-        Account account = byTenant.get(tenant);
+        Account account = find(tenant);
         long stored = count(tenant).bytes();
         return account == null ? new Usage(tenant, 0, 0, 0, 0, stored) : account.usage(stored);
     }

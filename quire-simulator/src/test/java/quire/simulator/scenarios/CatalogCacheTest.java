@@ -118,10 +118,12 @@ class CatalogCacheTest {
     }
 
     private static AdminCommand createTenant(String name) {
-        return new TenantCommand.Create(new Tenant(
-                name,
-                List.of(new Login(name, "verifier of " + name)),
-                Map.of(Quota.values()[0], 1L, Quota.values()[1], 2L)));
+        return new TenantCommand.Create(
+                new Tenant(
+                        name,
+                        List.of(new Login(name, "verifier of " + name)),
+                        Map.of(Quota.values()[0], 1L, Quota.values()[1], 2L)),
+                name.hashCode());
     }
 
     private static void administer(SimulatedCluster in, List<AdminCommand> commands) {

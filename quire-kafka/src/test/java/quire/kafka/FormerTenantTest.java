@@ -1,0 +1,123 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.model.Change;
+import quire.model.Topic;
+
+/** Connections that outlast their login or their tenant. The next tenant has the same name, and even the same password. */
+class FormerTenantTest {
+    private final SecureServer node = new SecureServer();
+    private final InMemoryBroker broker = node.broker;
+    private final RawClient old = node.connectAs("acme");
+
+    FormerTenantTest() throws IOException {}
+
+    @AfterEach
+    void close() {
+        old.close();
+        node.close();
+    }
+
+    @Test
+    void aRevokedLoginStartsNoFurtherRequest() {
+        broker.putTenant("acme", List.of(), Map.of());
+
+        old.send(Trespasses.request(ApiKeys.CREATE_TOPICS, new Trespasses.Target("acme.late", Uuid.ZERO_UUID, ""), 7));
+
+        assertThat(old.isClosedByServer()).isTrue();
+        assertThat(broker.cluster().catalog().topicsOf("acme")).isEmpty();
+    }
+
+    @Test
+    void aDeletedTenantsConnectionDoesNotBecomeItsNamesakes() {
+        replaceTenant();
+        Topic topic = broker.createTopic("acme.orders", 1);
+
+        Requests.send(old, topic.name(), 0, Requests.batch("from the past"));
+
+        assertThat(old.isClosedByServer()).isTrue();
+        assertThat(broker.log(topic.partitionId(0)).nextOffset).isZero();
+    }
+
+    @Test
+    void aRequestThatWasWaitingCannotReachTheNamesakesTopic() {
+        CompletableFuture<Boolean> sync =
+                sendAndHold(new DeleteTopicsRequestData().setTopicNames(List.of("acme.orders")), 5);
+        replaceTenant();
+        Topic topic = broker.createTopic("acme.orders", 1);
+
+        sync.complete(true);
+
+        awaitEnd();
+        assertThat(broker.cluster().catalog().topicsOf("acme")).containsExactly(topic);
+    }
+
+    @Test
+    void norCreateATopicThatWouldOutliveItsTenant() {
+        CompletableFuture<Boolean> sync = sendAndHold(
+                new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("acme.late"))), 12);
+        broker.change(new Change.RemoveTenant("acme"));
+
+        sync.complete(true);
+
+        awaitEnd();
+        assertThat(broker.cluster().catalog().topicsOf("acme")).isEmpty();
+    }
+
+    @Test
+    void aCreationTellsTheControllerWhichTenantAsked() {
+        old.call(
+                Trespasses.request(ApiKeys.CREATE_TOPICS, new Trespasses.Target("acme.a", Uuid.ZERO_UUID, ""), 7),
+                ApiMessage.class);
+
+        assertThat(broker.lastCreatorId)
+                .isEqualTo(broker.cluster().catalog().tenants().idOf("acme").value());
+    }
+
+    @Test
+    void theNamesakeStartsWithAnEmptyAccount() {
+        old.ping();
+        old.ping();
+        replaceTenant();
+
+        assertThat(node.server.accounts().usage("acme").requests()).isZero();
+        try (RawClient fresh = node.connectAs("acme")) {
+            fresh.ping();
+            assertThat(node.server.accounts().usage("acme").requests()).isOne();
+            assertThat(node.server.accounts().usage("acme").connections()).isOne();
+        }
+    }
+
+    private void replaceTenant() {
+        broker.change(new Change.RemoveTenant("acme"));
+        node.setQuotas("acme", Map.of());
+    }
+
+    private CompletableFuture<Boolean> sendAndHold(ApiMessage request, int version) {
+        var sync = new CompletableFuture<Boolean>();
+        broker.synced = sync;
+        long asked = broker.syncsAsked.get();
+        old.send(request, version);
+        TestServer.await("the request waits for the controller", () -> broker.syncsAsked.get() > asked);
+        return sync;
+    }
+
+    private void awaitEnd() {
+        while (!old.isClosedByServer()) {
+            // The reply may come first.
+        }
+    }
+}
