@@ -8,6 +8,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [who-changes-the-in-sync-set](who-changes-the-in-sync-set.md): only leaders shrink it, and only a pair of disks is believed
 - [catch-up-by-partition](catch-up-by-partition.md): a replica that is far behind copies partitions, not the journal
 - [journal-time](journal-time.md): retention runs on elapsed time, with no wall clock
+- [an-entry-that-throws](an-entry-that-throws.md): it stops its journal, and not its nodes
 - [balancing-leaders](balancing-leaders.md): why the first balancer never settled, and why journals have homes
 - [balancing-replicas](balancing-replicas.md): swapping replicas by load, and relieving stragglers
 - [journals-per-node](journals-per-node.md): leading 3, 10 or 30

@@ -27,7 +27,9 @@ public record BrokerStatus(
         CATCHING_UP,
         /** Too far behind for the journal's tail, so copying partitions. */
         COPYING,
-        LEADERLESS
+        LEADERLESS,
+        /** A committed entry can't be applied, so this replica takes no part in its journal. */
+        OUT_OF_SERVICE
     }
 
     /** Whether a replica is known to lack batches that it should hold. It stays in sync all the same. */

@@ -30,6 +30,8 @@ final class HostedJournal {
     private @Nullable Leadership leadership;
     private @Nullable Following following;
     private long tick;
+    private boolean outOfService;
+    private int epochToResign = -1;
 
     /** Whether it is among the journals to be settled at the end of this turn. */
     boolean stirred;
@@ -76,6 +78,9 @@ final class HostedJournal {
     }
 
     void takeRole() {
+        if (outOfService) {
+            return;
+        }
         if (row.isLedBy(node.self())) {
             clock.raiseTo(lastStampMillis());
             leadership = new Leadership(this, clock, node);
@@ -167,7 +172,9 @@ final class HostedJournal {
     }
 
     void receive(Member from, CopyMessage message) {
-        if (message.lossEpoch() != row.lossEpoch() || !node.cluster().topology().isRunning(from)) {
+        if (replica.applyFailure() != null
+                || message.lossEpoch() != row.lossEpoch()
+                || !node.cluster().topology().isRunning(from)) {
             return;
         }
         switch (message) {
@@ -231,6 +238,10 @@ final class HostedJournal {
     }
 
     void tick() {
+        if (replica.applyFailure() != null) {
+            stayOutOfService();
+            return;
+        }
         farewell.tick();
         if (leadership != null) {
             leadership.tick();
@@ -243,6 +254,28 @@ final class HostedJournal {
         }
         retention.tick(leadership);
         repairs.tick();
+    }
+
+    /**
+     * It resigns once, in case the fault is its own. If it is elected again, no replica has done better, and it keeps the
+     * title so that elections end and {@link #status} can say why.
+     */
+    private void stayOutOfService() {
+        if (!outOfService) {
+            outOfService = true;
+            leaveRole();
+            String news = "Journal " + id() + " is out of service on this node, which " + replica.applyFailure();
+            node.telemetry().timeline().noteOwn(news, node.host().elapsedNanos());
+        }
+        if (epochToResign < 0 && row.isLedBy(node.self())) {
+            epochToResign = row.epoch();
+        }
+        if (++tick % REPORT_TICKS == 0) {
+            reportLog();
+            if (epochToResign == row.epoch() && peers().hasSuccessor()) {
+                node.ask(new JournalRequest.Resign(id(), row.epoch(), JournalRow.NOBODY, false));
+            }
+        }
     }
 
     private void reportLog() {
@@ -283,6 +316,9 @@ final class HostedJournal {
     }
 
     private Role role() {
+        if (outOfService) {
+            return Role.OUT_OF_SERVICE;
+        }
         if (leadership != null) {
             return leadership.isServing() ? Role.LEADER : Role.STARTING_LEADER;
         }
@@ -296,6 +332,10 @@ final class HostedJournal {
     }
 
     private String waitingFor() {
+        if (outOfService) {
+            return "an operator, since node %d %s; see \"A journal is out of service\" in the runbook"
+                    .formatted(node.self().node(), replica.applyFailure());
+        }
         if (leadership != null && leadership.isStuck() && !peers().isShortOfCopies()) {
             return "nodes " + leadership.leader().awaitedNodes() + " to flush or answer";
         }

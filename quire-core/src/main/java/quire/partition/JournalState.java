@@ -87,13 +87,16 @@ public final class JournalState {
         return producers;
     }
 
-    /** Other threads see a batch's offsets as soon as this is called, so it must be readable by then. */
+    /**
+     * Other threads see a batch's offsets as soon as this is called, so it must be readable by then. The position moves
+     * last, so an entry that throws is still the next to be applied.
+     */
     public void apply(Entry entry) {
         if (entry.payload() instanceof Payload.Batch batch) {
-            applyBatch(entry, batch, batch.bytes().length);
+            applyBatch(entry, batch, batch.bytes().length, () -> {});
             return;
         }
-        advanceOver(entry);
+        checkIsNext(entry);
         if (entry.payload() instanceof Payload.Trims(var trims)) {
             for (Payload.Trim trim : trims) {
                 trim(trim);
@@ -104,25 +107,38 @@ public final class JournalState {
         } else if (entry.payload() instanceof Payload.ExpireProducers(var cutoffs)) {
             producers.expire(cutoffs, this::noteForgotten);
         }
+        advanceOver(entry);
     }
 
-    /** Applies an entry that holds a batch of this size, of which only the header need be at hand. */
-    public void applyBatch(Entry entry, Payload.Batch batch, int sizeBytes) {
-        advanceOver(entry);
-        partitions
-                .getOrCreate(batch.partitionId(), Partition::new)
-                .append(batch.bytes(), sizeBytes, entry.timeMillis());
+    /**
+     * Applies an entry that holds a batch of this size, of which only the header need be at hand.
+     *
+     * @param makeReadable runs once the batch is known to fit, and before other threads can see its offsets
+     */
+    public void applyBatch(Entry entry, Payload.Batch batch, int sizeBytes, Runnable makeReadable) {
+        checkIsNext(entry);
+        Partition partition = partitions.getOrCreate(batch.partitionId(), Partition::new);
+        if (Batches.baseOffset(batch.bytes()) != partition.nextOffset()) {
+            throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
+                    .formatted(partition.id(), partition.nextOffset(), Batches.baseOffset(batch.bytes())));
+        }
+        makeReadable.run();
+        partition.append(batch.bytes(), sizeBytes, entry.timeMillis());
         retainedBytes += sizeBytes;
         changedPartitions.add(batch.partitionId());
         if (Batches.producerId(batch.bytes()) >= 0) {
             producers.record(entry, batch);
         }
+        advanceOver(entry);
     }
 
-    private void advanceOver(Entry entry) {
+    private void checkIsNext(Entry entry) {
         if (entry.position() != position) {
             throw new IllegalStateException("expected entry " + position + ", not " + entry.position());
         }
+    }
+
+    private void advanceOver(Entry entry) {
         if (entry.epoch() != epoch) {
             epochStarts.add(entry.epoch(), position);
         }

@@ -82,10 +82,6 @@ public final class Partition {
     }
 
     void append(byte[] batch, int sizeBytes, long timeMillis) {
-        if (Batches.baseOffset(batch) != nextOffset) {
-            throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
-                    .formatted(id, nextOffset, Batches.baseOffset(batch)));
-        }
         int epoch = Batches.leaderEpoch(batch);
         if (isEmpty()) {
             oldestMillis = timeMillis;

@@ -127,8 +127,7 @@ final class Holdings {
 
     /** @param located where the batch lies. It is indexed first, since readers may ask for it at once. */
     void applyBatch(Entry entry, Payload.Batch batch, IndexEntry located) {
-        memtable.addCommitted(located);
-        state().applyBatch(entry, batch, located.sizeBytes());
+        state().applyBatch(entry, batch, located.sizeBytes(), () -> memtable.addCommitted(located));
     }
 
     void applyControl(Entry entry) {

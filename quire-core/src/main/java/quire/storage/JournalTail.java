@@ -4,7 +4,10 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.Entry;
 import quire.model.Payload;
 import quire.partition.JournalState;
@@ -15,6 +18,7 @@ import quire.partition.Partition;
  * replaying both go through here, so they can't disagree. Of committed entries it keeps only where they lie.
  */
 final class JournalTail {
+    private static final Logger LOG = LoggerFactory.getLogger(JournalTail.class);
     private static final int MIN_CAPACITY = 16;
 
     /** @param batch null for a control entry */
@@ -33,6 +37,7 @@ final class JournalTail {
     private long start;
     private int epochBeforeStart;
     private long end;
+    private @Nullable String applyFailure;
 
     JournalTail(Holdings holdings) {
         this.holdings = holdings;
@@ -122,15 +127,34 @@ final class JournalTail {
         uncommitted[slot] = new Uncommitted(whole, Objects.requireNonNull(uncommitted[slot]).batch);
     }
 
-    /** Applies the oldest uncommitted entry. */
-    Entry commitNext() {
-        Uncommitted next = remove(committedEnd());
+    /** Applies the entries before a position, and passes each on. It stops for good at one that can't be applied. */
+    void commit(long newCommittedEnd, Consumer<Entry> onApplied) {
+        while (applyFailure == null && committedEnd() < newCommittedEnd) {
+            long position = committedEnd();
+            Uncommitted next = Objects.requireNonNull(uncommitted[checkedSlot(position)]);
+            try {
+                apply(next);
+            } catch (RuntimeException e) {
+                LOG.error("Entry {} of journal {} can't be applied", position, holdings.journal(), e);
+                applyFailure = "can't apply entry " + position + " (" + e + ")";
+                return;
+            }
+            remove(position);
+            onApplied.accept(next.entry);
+        }
+    }
+
+    private void apply(Uncommitted next) {
         if (next.batch != null && next.entry.payload() instanceof Payload.Batch batch) {
             holdings.applyBatch(next.entry, batch, next.batch);
         } else {
             holdings.applyControl(next.entry);
         }
-        return next.entry;
+    }
+
+    @Nullable
+    String applyFailure() {
+        return applyFailure;
     }
 
     /** @param address of the record that says so */
@@ -148,6 +172,7 @@ final class JournalTail {
         truncate(committedEnd(), address);
         holdings.install(state, transfer);
         restartAt(state);
+        applyFailure = null;
     }
 
     private Uncommitted remove(long position) {

@@ -24,6 +24,13 @@ public interface Replica extends JournalLog {
     JournalState state();
 
     /**
+     * Null unless a committed entry has thrown, which only a bug can cause. {@link #commit} then goes no further, and the
+     * state may show part of that entry. A restart tries it again.
+     */
+    @Nullable
+    String applyFailure();
+
+    /**
      * Reads from memory only. Any thread may call it, and it never blocks.
      *
      * @param allocator gives a buffer with room for the bytes asked for; called at most once

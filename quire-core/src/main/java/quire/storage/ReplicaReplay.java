@@ -10,7 +10,7 @@ import quire.partition.JournalState;
 /** One replica's part of a {@link Replay}. It does no I/O and shares nothing, so replicas are rebuilt side by side. */
 final class ReplicaReplay {
     /** A REWRITE, and those of its entries that have followed so far. */
-    private record Rewrite(long address, long count, List<LogRecord> entries) {}
+    private record Rewrite(long address, long from, long count, List<LogRecord> entries) {}
 
     private final Checkpoint.ReplicaImage image;
     private final List<LogRecord> waiting = new ArrayList<>();
@@ -81,9 +81,7 @@ final class ReplicaReplay {
             tail.holdings().addCopy(record.indexEntry());
             return;
         }
-        for (long committedEnd = record.committedEnd(); tail.committedEnd() < committedEnd; ) {
-            tail.commitNext();
-        }
+        tail.commit(record.committedEnd(), _ -> {});
         switch (record.kind()) {
             case TRUNCATE -> tail.truncate(record.afterCommittedEnd().int64(), record.address());
             case INSTALL -> {
@@ -93,7 +91,7 @@ final class ReplicaReplay {
             }
             case REWRITE -> {
                 long count = record.afterCommittedEnd().int64() - record.committedEnd();
-                rewrite = new Rewrite(record.address(), count, new ArrayList<>());
+                rewrite = new Rewrite(record.address(), record.committedEnd(), count, new ArrayList<>());
             }
             default -> addOrRewrite(tail, record);
         }
@@ -106,7 +104,7 @@ final class ReplicaReplay {
         }
         rewrite.entries.add(record);
         if (rewrite.entries.size() == rewrite.count) {
-            tail.truncate(tail.committedEnd(), rewrite.address);
+            tail.truncate(rewrite.from, rewrite.address);
             rewrite.entries.forEach(entry -> add(tail, entry));
             rewrite = null;
         }

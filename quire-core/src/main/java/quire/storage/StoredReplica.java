@@ -122,9 +122,12 @@ final class StoredReplica implements Replica {
     @Override
     public void commit(long newCommittedEnd) {
         require(newCommittedEnd <= end(), "commit up to", newCommittedEnd);
-        while (committedEnd() < newCommittedEnd) {
-            supervisor.applied(holdings.journal(), tail.commitNext());
-        }
+        tail.commit(newCommittedEnd, entry -> supervisor.applied(holdings.journal(), entry));
+    }
+
+    @Override
+    public @Nullable String applyFailure() {
+        return tail.applyFailure();
     }
 
     @Override

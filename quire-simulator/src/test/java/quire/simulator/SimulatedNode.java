@@ -10,7 +10,11 @@ import quire.broker.BrokerStatus;
 import quire.broker.Engine;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.Batches;
+import quire.model.Entry;
 import quire.model.NodeInfo;
+import quire.model.Payload;
+import quire.storage.Replica;
 import quire.storage.SimulatedDisk;
 
 /** A machine: its disk, which lasts, and the process that runs on it, if any. Everything that can befall one is here. */
@@ -74,6 +78,17 @@ public final class SimulatedNode {
 
     public long startOffsetOf(SimulatedPartition partition) {
         return requireNonNull(process).store.replica(partition.journal()).startOffset(partition.id());
+    }
+
+    /** Does, on a leader, what only a bug could: numbers a batch as if the partition held just one message. */
+    public void appendBatchAtWrongOffset(SimulatedPartition partition) {
+        NodeProcess running = requireNonNull(process);
+        Replica replica = running.store.replica(partition.journal());
+        byte[] batch = new Attempt(0, partition, Attempt.Content.plain("wrong"), running, 0).toBatch();
+        int epoch = partition.row().epoch();
+        Batches.stamp(batch, 1, epoch);
+        replica.append(new Entry(
+                replica.end(), epoch, replica.state().timeMillis(), new Payload.Batch(partition.id(), batch)));
     }
 
     public long journalsLed() {
