@@ -108,7 +108,7 @@ final class TenantCommand {
                     table.row(
                             quota.key(),
                             Objects.toString(tenant.quotas().get(quota.key()), "unlimited"),
-                            quota == Quota.PARTITIONS ? "cluster" : "node");
+                            quota.isForCluster() ? "cluster" : "node");
                 }
                 return "Tenant:     %s\nLogins:     %s\nTopics:     %d\nPartitions: %d\n\n%s"
                         .formatted(

@@ -5,55 +5,83 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import quire.broker.AdminLine.Exchange;
+import quire.controller.AdminCallers;
 import quire.controller.ControlMessage.AdminReply;
-import quire.controller.ControlMessage.AdminRequest;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.Ticks;
 
-/** This node's requests to the controller: sent again when it changes, answered once the local metadata shows them. */
+/** This node's requests to the controller: sent again when it changes, answered once the local metadata shows them. Each tenant has an {@link AdminLine} of its own, and so waits for no other. */
 final class AdminCalls {
     private static final int REPEAT_TICKS = 2 * Ticks.PER_SECOND;
     private static final int SYNC_TIMEOUT_MILLIS = 1000;
 
-    private static final class Call {
-        final AdminRequest request;
-        final Consumer<List<AdminResult>> done;
-        final int timeoutTicks;
-        int ticks;
-
-        @Nullable
-        AdminReply reply;
-
-        Call(AdminRequest request, int timeoutTicks, Consumer<List<AdminResult>> done) {
-            this.request = request;
-            this.timeoutTicks = timeoutTicks;
-            this.done = done;
-        }
-    }
-
     private final NodeContext node;
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final Map<String, AdminLine> lines = new LinkedHashMap<>();
+    private final AdminLine syncs = new AdminLine(AdminCallers.NODE);
+    private final AdminLine producerIds = new AdminLine(AdminCallers.NODE);
+
+    /** The lines that have a request out, by its id, oldest first. */
+    private final SequencedMap<Long, AdminLine> asking = new LinkedHashMap<>();
+
     private final List<CompletableFuture<Boolean>> nextSync = new ArrayList<>();
     private boolean syncing;
+    private long tick;
 
     AdminCalls(NodeContext node) {
         this.node = node;
     }
 
     void call(List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
-        long id = node.nextRequestId();
-        long floor = calls.isEmpty() ? id : calls.keySet().iterator().next();
-        Call call = new Call(
-                new AdminRequest(id, floor, commands),
-                Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)),
-                done);
-        calls.put(call.request.id(), call);
-        send(call);
+        if (commands.isEmpty()) {
+            done.accept(List.of());
+            return;
+        }
+        Catalog catalog = node.cluster().catalog();
+        String caller = AdminCallers.of(commands, catalog);
+        int most = AdminCallers.mostCommandsAtOnce(caller, catalog.tenants());
+        AdminLine line = lines.computeIfAbsent(caller, AdminLine::new);
+        if (line.waitingCommands() + commands.size() <= most) {
+            enqueue(line, commands, timeoutMillis, done);
+            return;
+        }
+        AdminResult refusal = commands.size() > most
+                ? AdminResult.refused(Code.OVER_QUOTA, "one call may make at most " + most + " changes; none was made")
+                : AdminResult.refused(Code.THROTTLED, "too many earlier changes are waiting; try again");
+        done.accept(Collections.nCopies(commands.size(), refusal));
+    }
+
+    void reserveProducerIds(int count, long timeoutMillis, Consumer<List<AdminResult>> done) {
+        enqueue(producerIds, List.of(new AdminCommand.ReserveProducerIds(count)), timeoutMillis, done);
+    }
+
+    /** Answers come on a later task, since a caller that calls again at once would find its line half changed. */
+    private void enqueue(
+            AdminLine line, List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
+        line.add(
+                commands,
+                tick + Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)),
+                results -> node.host().engine().execute(() -> done.accept(results)));
+        proceed(line);
+    }
+
+    private void proceed(AdminLine line) {
+        while (line.exchange() == null && !line.isIdle()) {
+            long id = node.nextRequestId();
+            long floor = asking.isEmpty() ? id : asking.firstEntry().getKey();
+            if (line.begin(id, floor, tick) != null) {
+                asking.put(id, line);
+                send(line);
+            }
+        }
     }
 
     /** Those who ask while a sync is out share the next one, since the answer to that one may predate them. */
@@ -69,7 +97,7 @@ final class AdminCalls {
         syncing = true;
         List<CompletableFuture<Boolean>> served = List.copyOf(nextSync);
         nextSync.clear();
-        call(List.of(new AdminCommand.Sync()), node.hearsController() ? SYNC_TIMEOUT_MILLIS : 0, results -> {
+        enqueue(syncs, List.of(new AdminCommand.Sync()), node.hearsController() ? SYNC_TIMEOUT_MILLIS : 0, results -> {
             syncing = false;
             served.forEach(result -> result.complete(results.getFirst().isOk()));
             startSync();
@@ -77,47 +105,50 @@ final class AdminCalls {
     }
 
     void onReply(AdminReply reply) {
-        Call call = calls.get(reply.id());
-        if (call != null && call.reply == null) {
-            call.reply = reply;
-            answerReady();
+        if (asking.get(reply.id()) instanceof AdminLine line && line.exchange() instanceof Exchange exchange) {
+            exchange.reply = exchange.reply == null ? reply : exchange.reply;
+            answerIfReady(line);
         }
     }
 
     void answerReady() {
-        for (Call call : List.copyOf(calls.values())) {
-            if (call.reply != null && call.reply.version() <= node.cluster().version()) {
-                finish(call, call.reply.results());
-            }
+        List.copyOf(asking.values()).forEach(this::answerIfReady);
+    }
+
+    private void answerIfReady(AdminLine line) {
+        if (line.exchange() instanceof Exchange exchange
+                && exchange.reply instanceof AdminReply reply
+                && reply.version() <= node.cluster().version()) {
+            asking.remove(reply.id());
+            line.finish(exchange, reply.results());
+            proceed(line);
         }
     }
 
     void onNewController() {
-        calls.values().forEach(this::send);
+        asking.values().forEach(this::send);
     }
 
     void tick() {
-        for (Call call : List.copyOf(calls.values())) {
-            if (++call.ticks > call.timeoutTicks) {
-                finish(
-                        call,
-                        Collections.nCopies(
-                                call.request.commands().size(),
-                                AdminResult.refused(AdminResult.Code.TIMED_OUT, "no controller answered in time")));
-            } else if (call.ticks % REPEAT_TICKS == 0) {
-                send(call);
+        tick++;
+        for (long id : List.copyOf(asking.keySet())) {
+            AdminLine line = Objects.requireNonNull(asking.get(id));
+            line.expire(tick);
+            if (!(line.exchange() instanceof Exchange exchange)) {
+                asking.remove(id);
+                proceed(line);
+            } else if ((tick - exchange.sentTick) % REPEAT_TICKS == 0) {
+                send(line);
             }
         }
+        lines.values().removeIf(AdminLine::isIdle);
     }
 
-    private void finish(Call call, List<AdminResult> results) {
-        calls.remove(call.request.id());
-        call.done.accept(results);
-    }
-
-    private void send(Call call) {
-        if (call.reply == null && node.contact().node() != JournalRow.NOBODY) {
-            node.send(node.contact().node(), call.request);
+    private void send(AdminLine line) {
+        if (line.exchange() instanceof Exchange exchange
+                && exchange.reply == null
+                && node.contact().node() != JournalRow.NOBODY) {
+            node.send(node.contact().node(), exchange.request);
         }
     }
 }

@@ -7,6 +7,8 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.broker.capacity.SpaceNotices;
+import quire.broker.capacity.StoredBytesMessage;
 import quire.controller.ControlMessage;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -33,6 +35,7 @@ public final class Engine implements Broker {
     private final Heartbeat heartbeat;
     private final Comeback comeback;
     private final Suspicions suspicions = new Suspicions();
+    private final SpaceNotices spaceNotices = new SpaceNotices(this::note);
     private Topology topology = Topology.EMPTY;
     private volatile Standing standing = Standing.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
@@ -59,6 +62,7 @@ public final class Engine implements Broker {
             case ReplicationMessage replication ->
                 withJournal(replication.journal(), journal -> journal.receive(from, replication));
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
+            case StoredBytesMessage count -> node.spaceAdmission().receive(from.node(), count);
             case ControlMessage.Ping ping -> onPing(from.node(), ping);
             case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
             case ControlMessage.Outset outset -> feed.onOutset(outset);
@@ -129,6 +133,9 @@ public final class Engine implements Broker {
             reviewStanding();
             suspicions.onMetadata(topology);
         }
+        if (feed.isRegistered()) {
+            journals.eraseDeletedTopics(false);
+        }
         admin.answerReady();
     }
 
@@ -142,12 +149,14 @@ public final class Engine implements Broker {
         node.catchUpBudget().tick(node.store().unflushedBytes());
         node.backlogReads().tick();
         node.window().tick();
+        node.spaceAdmission().tick();
         journals.all().forEach(HostedJournal::tick);
         node.store().tick(host.elapsedNanos() / 1_000_000);
         node.telemetry().tick(host.elapsedNanos());
         comeback.tick(topology, feed.isRegistered());
         reviewStanding();
-        reviewSpace();
+        space = node.store().space();
+        spaceNotices.tick(space, node.headroom());
         node.turn().endSoon();
     }
 
@@ -167,19 +176,6 @@ public final class Engine implements Broker {
         node.listeners().standingChanged(now);
         if (now == Standing.SERVING) {
             producerIds.restock();
-        }
-    }
-
-    private void reviewSpace() {
-        if (node.store().space() != space) {
-            space = node.store().space();
-            note(
-                    switch (space) {
-                        case ENOUGH -> "This node has enough disk space again";
-                        case LOW -> "This node is running low on disk space; add space or shorten retention";
-                        case FULL ->
-                            "This node takes no messages while its disk is full; add space or shorten retention";
-                    });
         }
     }
 

@@ -336,6 +336,9 @@ final class HostedJournal {
             return "an operator, since node %d %s; see \"A journal is out of service\" in the runbook"
                     .formatted(node.self().node(), replica.applyFailure());
         }
+        if (leadership != null && leadership.view().isOutOfSpace()) {
+            return "disk space, without which not even consumer groups can write";
+        }
         if (leadership != null && leadership.isStuck() && !peers().isShortOfCopies()) {
             return "nodes " + leadership.leader().awaitedNodes() + " to flush or answer";
         }

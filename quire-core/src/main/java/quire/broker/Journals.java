@@ -10,10 +10,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.Entry;
 import quire.model.JournalRow;
 import quire.model.OffsetRange;
+import quire.model.Payload;
 import quire.model.Topic;
 import quire.model.Topology;
 import quire.storage.Replica;
@@ -118,6 +120,15 @@ final class Journals implements Store.Listener, ClusterState.Observer {
         if (journal != null) {
             journal.onApplied(entry);
         }
+        // A replica that was behind may have been sent the deleted topic's batches since the last sweep.
+        if (entry.payload() instanceof Payload.DeletePartitions) {
+            eraseDeletedTopics(true);
+        }
+    }
+
+    void eraseDeletedTopics(boolean evenIfSeen) {
+        Catalog catalog = node.cluster().catalog();
+        node.store().erase(catalog.deletions(), id -> catalog.isDeleted(Topic.numberOf(id)), evenIfSeen);
     }
 
     @Override

@@ -7,6 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.NodeReport;
 import quire.model.Entry;
+import quire.model.Headroom;
 import quire.model.JournalRow;
 import quire.model.Payload;
 import quire.model.Ticks;
@@ -39,6 +40,7 @@ final class Leadership {
     private final long quietMillisAtElection;
     private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> confirmations = new ArrayDeque<>();
+    private volatile long headroom = Headroom.AMPLE;
     private boolean serving;
     private boolean over;
 
@@ -67,6 +69,11 @@ final class Leadership {
     /** Any thread may call it. */
     int epoch() {
         return epoch;
+    }
+
+    /** As of the last tick. Any thread may call it. */
+    long headroom() {
+        return headroom;
     }
 
     LedJournal view() {
@@ -184,6 +191,8 @@ final class Leadership {
     void tick() {
         leader.tick();
         race.tick();
+        headroom = leader.headroom();
+        node.spaceAdmission().observe(headroom);
         handoverTicksLeft = Math.max(0, handoverTicksLeft - 1);
         boolean owesProgress =
                 replica.committedEnd() < replica.end() || !confirmations.isEmpty() || writes.hasWaiting();

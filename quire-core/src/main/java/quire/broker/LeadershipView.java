@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
+import quire.model.Headroom;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Topic;
@@ -69,6 +70,11 @@ final class LeadershipView implements LedJournal {
     public long retainedBytes(long partitionId) {
         Partition partition = replica.state().partition(partitionId);
         return partition == null ? 0 : partition.retainedBytes();
+    }
+
+    @Override
+    public boolean isOutOfSpace() {
+        return leadership.headroom() == Headroom.EXHAUSTED;
     }
 
     @Override

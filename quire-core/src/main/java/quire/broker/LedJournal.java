@@ -35,6 +35,9 @@ public interface LedJournal {
 
     long retainedBytes(long partitionId);
 
+    /** Whether its disks are so full that not even consumer groups may write. */
+    boolean isOutOfSpace();
+
     /**
      * True if this node still led the journal at some time after the call; what is read afterwards then includes all
      * that was acknowledged before the call. False, within a few seconds, if that can't be shown. All who wait share one

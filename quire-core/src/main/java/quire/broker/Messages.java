@@ -1,5 +1,6 @@
 package quire.broker;
 
+import quire.broker.capacity.StoredBytesMessage;
 import quire.controller.ControlMessage;
 import quire.model.ByteReader;
 import quire.model.Message;
@@ -13,6 +14,9 @@ public final class Messages {
         int tag = in.int8();
         if (tag >= ControlMessage.FIRST_TAG) {
             return ControlMessage.read(tag, in);
+        }
+        if (tag >= StoredBytesMessage.FIRST_TAG) {
+            return StoredBytesMessage.read(tag, in);
         }
         return tag >= CopyMessage.FIRST_TAG ? CopyMessage.read(tag, in) : ReplicationMessage.read(tag, in);
     }

@@ -9,6 +9,7 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.Topology;
+import quire.partition.JournalState;
 import quire.replication.Surroundings;
 import quire.storage.Store;
 
@@ -26,6 +27,7 @@ final class NodeContext implements Surroundings {
     private final CatchUpBudget catchUpBudget;
     private final BacklogReads backlogReads;
     private final Turn turn;
+    private final SpaceAdmission spaceAdmission;
     private volatile @Nullable LedJournal[] led = new LedJournal[0];
     private long lastRequestId;
 
@@ -38,6 +40,7 @@ final class NodeContext implements Surroundings {
         this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         this.turn = new Turn(host.engine());
+        this.spaceAdmission = new SpaceAdmission(cluster, this::stateIfInSync, this, this::nextRequestId);
         // So that an answer meant for an earlier incarnation matches no request of this one.
         this.lastRequestId = config.self().incarnation();
     }
@@ -90,6 +93,15 @@ final class NodeContext implements Surroundings {
         return turn;
     }
 
+    SpaceAdmission spaceAdmission() {
+        return spaceAdmission;
+    }
+
+    private @Nullable JournalState stateIfInSync(int journal) {
+        boolean inSync = cluster.topology().journal(journal).inSync().contains(self());
+        return inSync ? store.replica(journal).state() : null;
+    }
+
     void stir(HostedJournal journal) {
         turn.stir(journal);
     }
@@ -138,8 +150,8 @@ final class NodeContext implements Surroundings {
     }
 
     @Override
-    public boolean isDiskFull() {
-        return store.space() == Store.Space.FULL;
+    public long headroom() {
+        return store.headroom();
     }
 
     @Override

@@ -11,6 +11,8 @@ public enum Outcome {
     TIMED_OUT,
     /** A disk is nearly full. Nothing was appended; worth retrying. */
     DISK_FULL,
+    /** The tenant stores all that its quota allows. Nothing was appended. */
+    OVER_QUOTA,
     /** The topic has been deleted. Nothing was appended. */
     DELETED,
     OUT_OF_ORDER_SEQUENCE,

@@ -1,10 +1,8 @@
 package quire.broker;
 
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import quire.model.AdminCommand;
 import quire.model.Ticks;
 
 /**
@@ -15,6 +13,7 @@ import quire.model.Ticks;
  */
 final class ProducerIds {
     private static final int IDS_PER_BLOCK = 1000;
+    private static final int MOST_IDS_PER_BLOCK = 256_000;
     private static final int TIMEOUT_MILLIS = 2000;
     private static final int FRESH_TICKS = 60 * Ticks.PER_SECOND;
 
@@ -22,6 +21,7 @@ final class ProducerIds {
     private final AdminCalls admin;
     private final ArrayDeque<CompletableFuture<OptionalLong>> wanting = new ArrayDeque<>();
     private boolean reserving;
+    private int blockSize = IDS_PER_BLOCK;
     private long next;
     private long limit;
     private long ageTicks;
@@ -44,8 +44,11 @@ final class ProducerIds {
             return;
         }
         reserving = true;
-        int count = IDS_PER_BLOCK + wanting.size();
-        admin.call(List.of(new AdminCommand.ReserveProducerIds(count)), TIMEOUT_MILLIS, results -> {
+        // However fast clients ask, the controller is asked only about once a second.
+        boolean ranOutSoon = limit > 0 && limit - next <= IDS_PER_BLOCK / 4 && ageTicks < Ticks.PER_SECOND;
+        blockSize = ranOutSoon ? Math.min(4 * blockSize, MOST_IDS_PER_BLOCK) : IDS_PER_BLOCK;
+        int count = blockSize + wanting.size();
+        admin.reserveProducerIds(count, TIMEOUT_MILLIS, results -> {
             reserving = false;
             if (results.getFirst().isOk()) {
                 next = results.getFirst().value();

@@ -66,20 +66,29 @@ final class WritePath {
             journal.refuse(write, Outcome.DELETED);
             return;
         }
-        // Repeats are answered even on a full disk: they must not be told that they were never appended.
+        // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
+        // appended.
         switch (sequencer.judge(
                 write.partitionId(), write.batch(), write.topic().firstNewProducerId())) {
             case Sequencer.Repeat(long baseOffset) -> await(write, baseOffset);
             case Sequencer.OldRepeat(long latestOffset) -> answerFromLog(write, latestOffset);
-            case Sequencer.Verdict _ when leader.awaitsFullDisk() -> journal.refuse(write, Outcome.DISK_FULL);
-            case Sequencer.Fresh(long baseOffset) -> append(write, baseOffset);
-            // Constants among patterns take the JVM dozens of generated classes to link, during a node's first write.
-            case Sequencer.Refusal refusal -> {
-                switch (refusal) {
-                    case OVERTAKING -> journal.refuse(write, Outcome.UNAVAILABLE);
-                    case STALE_EPOCH -> journal.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
-                    case OUT_OF_ORDER -> refuseAsOutOfOrder(write, led());
-                }
+
+            case Sequencer.Verdict verdict -> admitNew(write, verdict);
+        }
+    }
+
+    /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
+    private void admitNew(Write write, Sequencer.Verdict verdict) {
+        Outcome space = node.spaceAdmission().check(write, journal.id(), leader.headroom());
+        if (space != Outcome.OK) {
+            journal.refuse(write, space);
+        } else if (verdict instanceof Sequencer.Fresh(long baseOffset)) {
+            append(write, baseOffset);
+        } else if (verdict instanceof Sequencer.Refusal refusal) {
+            switch (refusal) {
+                case OVERTAKING -> journal.refuse(write, Outcome.UNAVAILABLE);
+                case STALE_EPOCH -> journal.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
+                case OUT_OF_ORDER -> refuseAsOutOfOrder(write, led());
             }
         }
     }
@@ -120,6 +129,7 @@ final class WritePath {
             journal.refuse(write, Outcome.UNEXPECTED_OFFSET);
             return;
         }
+        node.spaceAdmission().charge(write, journal.id());
         Batches.stamp(write.batch(), baseOffset, epoch);
         Payload.Batch batch = new Payload.Batch(write.partitionId(), write.batch());
         sequencer.appended(leader.append(batch), batch);

@@ -47,7 +47,7 @@ final class ActiveController {
     private final Balancing balancing;
     private final Map<Integer, Greeting> hellos = new TreeMap<>();
     private final JournalRequests journalRequests = new JournalRequests();
-    private final AdminQueue adminRequests = new AdminQueue();
+    private final AdminQueue adminRequests;
     private final NameReuse nameReuse;
     private long tick;
     private boolean balanceDue;
@@ -75,6 +75,7 @@ final class ActiveController {
         this.balancing = new Balancing(detector);
         this.elections = new Elections(detector, balancing);
         this.nameReuse = new NameReuse(state);
+        this.adminRequests = new AdminQueue(state.catalog().tenants());
     }
 
     /** The silence that led to this election needn't be waited out a second time. */
@@ -103,10 +104,7 @@ final class ActiveController {
                 detector.answered(node, pong.stopping());
                 balancing.report(node.id(), pong.report());
                 nameReuse.nodeHas(node.id(), pong.version());
-                if (adminRequests.holdsAny() && nameReuse.isSafe()) {
-                    adminRequests.releaseHeld();
-                    decideSoon();
-                }
+
                 if (pong.stopping() && node.liveness() == NodeInfo.Liveness.LIVE) {
                     decideSoon();
                 }
@@ -237,9 +235,11 @@ final class ActiveController {
         if (adminRequests.isEmpty()) {
             return List.of();
         }
-        Administration administration = new Administration(state, draft, elections, config, nameReuse.isSafe());
-        List<AdminQueue.Answer> answers = adminRequests.serve(administration, state.receipts(), draft);
-        decisionDue = !adminRequests.isEmpty();
+        Administration administration = new Administration(state, draft, elections, config, nameReuse);
+        boolean isUrgent = draft.movesLeadership();
+        List<AdminQueue.Answer> answers = adminRequests.serve(administration, state.receipts(), draft, isUrgent);
+        // Requests that can only wait are looked at again at each tick.
+        decisionDue = !adminRequests.isEmpty() && (isUrgent || !answers.isEmpty());
         return answers;
     }
 

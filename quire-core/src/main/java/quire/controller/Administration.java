@@ -1,5 +1,7 @@
 package quire.controller;
 
+import java.util.ArrayList;
+import java.util.List;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
@@ -16,26 +18,46 @@ final class Administration {
     private final Elections elections;
     private final CatalogEditor catalog;
     private final TenantEditor tenants;
-    private final boolean mayReuseNames;
+    private final NameReuse nameReuse;
     private long nextProducerId;
 
-    /** @param mayReuseNames of topics deleted by earlier commits; see {@link NameReuse} */
-    Administration(
-            ClusterState state, Draft draft, Elections elections, ControllerConfig config, boolean mayReuseNames) {
-        this.mayReuseNames = mayReuseNames;
+    /** @param bytes what they cost, in bytes of metadata or their equal */
+    record Done(List<AdminResult> results, long bytes) {}
+
+    Administration(ClusterState state, Draft draft, Elections elections, ControllerConfig config, NameReuse nameReuse) {
+        this.nameReuse = nameReuse;
         this.draft = draft;
         this.elections = elections;
-        this.catalog = new CatalogEditor(state.catalog(), draft, config);
+        this.catalog = new CatalogEditor(state.catalog(), draft, config, nameReuse::deleting);
         this.tenants = new TenantEditor(state.catalog().tenants(), catalog, draft);
         this.nextProducerId = state.nextProducerId();
     }
 
-    boolean mustWait(AdminCommand command) {
-        return command instanceof AdminCommand.CreateTopic create
-                && (catalog.isBeingDeleted(create.name()) || (!mayReuseNames && catalog.wasDeleted(create.name())));
+    /** Carries out the first commands, until they have cost this much or one must wait. */
+    Done executeSome(List<AdminCommand> commands, long mostBytes) {
+        List<AdminResult> results = new ArrayList<>();
+        long bytes = 0;
+        for (AdminCommand command : commands) {
+            if (bytes >= mostBytes || mustWait(command)) {
+                break;
+            }
+            long before = draft.addedBytes();
+            AdminResult result = execute(command);
+            results.add(result);
+            bytes += Math.max(
+                    AdminPacing.COMMAND_BYTES,
+                    draft.addedBytes() - before + result.message().length());
+        }
+        return new Done(results, bytes);
     }
 
-    AdminResult execute(AdminCommand command) {
+    private boolean mustWait(AdminCommand command) {
+        return command instanceof AdminCommand.CreateTopic create
+                && (catalog.isBeingDeleted(create.name())
+                        || (catalog.wasDeleted(create.name()) && !nameReuse.isSafe(create.name())));
+    }
+
+    private AdminResult execute(AdminCommand command) {
         try {
             return switch (command) {
                 case AdminCommand.CreateTopic create -> tenants.createTopic(create, nextProducerId);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand.ConfigureTopic;
@@ -28,10 +29,17 @@ final class CatalogEditor {
     private final Map<String, Topic> created = new HashMap<>();
     private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
     private final Map<Long, Optional<Topic>> edited = new HashMap<>();
+
+    /** Of the tenants whose quota has been checked in this commit. */
+    private final Map<String, Long> partitionsByTenant = new HashMap<>();
+
+    private final Consumer<String> onDeletion;
     private long nextTopicNumber;
     private long partitionCount;
 
-    CatalogEditor(Catalog catalog, Draft draft, ControllerConfig config) {
+    /** @param onDeletion is given the name of each topic that it deletes */
+    CatalogEditor(Catalog catalog, Draft draft, ControllerConfig config, Consumer<String> onDeletion) {
+        this.onDeletion = onDeletion;
         this.catalog = catalog;
         this.draft = draft;
         this.picker = new JournalPicker(catalog, draft, config);
@@ -81,7 +89,9 @@ final class CatalogEditor {
     }
 
     AdminResult delete(long number) {
-        if (current(number) != null) {
+        if (current(number) instanceof Topic topic) {
+            partitionsByTenant.computeIfPresent(topic.tenant(), (_, count) -> count - topic.partitionCount());
+            onDeletion.accept(topic.name());
             edited.put(number, Optional.empty());
             draft.add(new Change.RemoveTopic(number));
         }
@@ -108,7 +118,7 @@ final class CatalogEditor {
         Map<String, String> settings = new HashMap<>(topic.settings());
         command.unset().forEach(settings::remove);
         settings.putAll(command.set());
-        return put(topic.withSettings(settings));
+        return settings.equals(topic.settings()) ? AdminResult.ok(topic.number()) : put(topic.withSettings(settings));
     }
 
     /** As they stand with this commit's changes so far. */
@@ -133,8 +143,7 @@ final class CatalogEditor {
         String tenant = Topic.tenantOf(topic);
         long quota =
                 topic.equals(Topic.GROUPS) ? Quota.UNLIMITED : catalog.tenants().limit(tenant, Quota.PARTITIONS);
-        if (quota != Quota.UNLIMITED
-                && topicsOf(tenant).stream().mapToLong(Topic::partitionCount).sum() + wanted - had > quota) {
+        if (quota != Quota.UNLIMITED && partitionsOf(tenant) + wanted - had > quota) {
             return AdminResult.refused(
                     Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
         }
@@ -147,7 +156,14 @@ final class CatalogEditor {
         return AdminResult.OK;
     }
 
+    private long partitionsOf(String tenant) {
+        return partitionsByTenant.computeIfAbsent(
+                tenant,
+                _ -> topicsOf(tenant).stream().mapToLong(Topic::partitionCount).sum());
+    }
+
     private Topic grown(Topic topic, int partitions) {
+        partitionsByTenant.computeIfPresent(topic.tenant(), (_, count) -> count + partitions - topic.partitionCount());
         partitionCount += partitions - topic.partitionCount();
         return picker.grow(topic, partitions);
     }

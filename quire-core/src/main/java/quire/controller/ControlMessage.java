@@ -41,8 +41,11 @@ public sealed interface ControlMessage extends Message {
 
     record AboutJournal(JournalRequest request) implements ToController {}
 
-    /** @param floor the oldest request that the node is still waiting for */
-    record AdminRequest(long id, long floor, List<AdminCommand> commands) implements ToController {
+    /**
+     * @param floor the oldest request that the node is still waiting for
+     * @param caller see {@link AdminCallers}
+     */
+    record AdminRequest(long id, long floor, String caller, List<AdminCommand> commands) implements ToController {
         boolean isOnlySync() {
             return commands.stream().allMatch(AdminCommand.Sync.class::isInstance);
         }
@@ -83,7 +86,11 @@ public sealed interface ControlMessage extends Message {
         }
     }
 
-    /** Valid for the asking node once its metadata has reached the version. */
+    /**
+     * Valid for the asking node once its metadata has reached the version.
+     *
+     * @param results of the request's first commands. The others have not been carried out, and never will be under this id.
+     */
     record AdminReply(long id, long version, List<AdminResult> results) implements ControlMessage {}
 
     /** Asks a leader to finish what it has begun and then resign in favour of another member. */
@@ -102,7 +109,11 @@ public sealed interface ControlMessage extends Message {
             case Pull m -> out.int8(FIRST_TAG + 2).int64(m.version());
             case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
             case AdminRequest m ->
-                out.int8(FIRST_TAG + 4).int64(m.id()).int64(m.floor()).list(m.commands(), AdminCommand::write);
+                out.int8(FIRST_TAG + 4)
+                        .int64(m.id())
+                        .int64(m.floor())
+                        .string(m.caller())
+                        .list(m.commands(), AdminCommand::write);
             case Offer m ->
                 out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
             case Ping m ->
@@ -130,7 +141,7 @@ public sealed interface ControlMessage extends Message {
             case 1 -> new Pong(in.bool(), in.int64(), NodeReport.read(in));
             case 2 -> new Pull(in.int64());
             case 3 -> new AboutJournal(JournalRequest.read(in));
-            case 4 -> new AdminRequest(in.int64(), in.int64(), in.list(AdminCommand::read));
+            case 4 -> new AdminRequest(in.int64(), in.int64(), in.string(), in.list(AdminCommand::read));
             case 5 -> new Offer(in.int64(), in.int64(), in.bool());
             case 6 -> new Ping(in.int64(), in.int64(), in.int64(), in.int32());
             case 7 -> new Commit(in.bytes());

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import quire.model.ByteWriter;
 import quire.model.Change;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -16,6 +17,8 @@ final class Draft {
     private final List<JournalRow> journals;
     private final Topology view;
     private final List<Change> otherChanges = new ArrayList<>();
+    private final ByteWriter sizer = new ByteWriter();
+    private long addedBytes;
 
     Draft(Topology committed) {
         this.committed = committed;
@@ -60,6 +63,21 @@ final class Draft {
 
     void add(Change change) {
         otherChanges.add(change);
+        sizer.clear();
+        Change.write(change, sizer);
+        addedBytes += sizer.size();
+    }
+
+    /** The size of all that was given to {@link #add}. */
+    long addedBytes() {
+        return addedBytes;
+    }
+
+    /** Whether it changes a node's row, or gives a journal another epoch, as at every failover. */
+    boolean movesLeadership() {
+        return !nodes.equals(committed.nodes())
+                || committed.journals().stream()
+                        .anyMatch(row -> journals.get(row.id()).epoch() != row.epoch());
     }
 
     List<Change> changes() {

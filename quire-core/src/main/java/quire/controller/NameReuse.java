@@ -1,8 +1,10 @@
 package quire.controller;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import quire.model.Change;
 import quire.model.ClusterState;
 
@@ -12,8 +14,15 @@ import quire.model.ClusterState;
  * of its own election, since until then its predecessor can still commit.
  */
 final class NameReuse {
+    private static final int MOST_NAMES = 10_000;
+
     private final ClusterState state;
     private final Map<Integer, Long> versionsHeard = new HashMap<>();
+
+    /** Name by name, so that one tenant's stream of deletions doesn't keep every other name waiting. Oldest first. */
+    private final SequencedMap<String, Long> versionsOfDeletions = new LinkedHashMap<>();
+
+    /** For any name. */
     private long versionNeeded;
 
     NameReuse(ClusterState state) {
@@ -25,15 +34,25 @@ final class NameReuse {
         versionsHeard.merge(node, version, Math::max);
     }
 
-    void committed(List<Change> changes) {
-        if (changes.stream()
-                .anyMatch(change -> change instanceof Change.RemoveTopic || change instanceof Change.PutJournal)) {
-            versionNeeded = state.version();
+    /** The next commit is to delete a topic of this name. */
+    void deleting(String name) {
+        versionsOfDeletions.putLast(name, state.version() + 1);
+        if (versionsOfDeletions.size() > MOST_NAMES) {
+            versionNeeded =
+                    Math.max(versionNeeded, versionsOfDeletions.pollFirstEntry().getValue());
         }
     }
 
-    boolean isSafe() {
+    void committed(List<Change> changes) {
+        if (changes.stream().anyMatch(Change.PutJournal.class::isInstance)) {
+            versionNeeded = Math.max(versionNeeded, state.version());
+        }
+    }
+
+    boolean isSafe(String name) {
+        // A deletion that is ahead of the state has not been committed, and may never be.
+        long needed = Math.min(state.version(), Math.max(versionNeeded, versionsOfDeletions.getOrDefault(name, 0L)));
         return state.topology().journals().stream()
-                .allMatch(row -> row.hasLeader() && versionsHeard.getOrDefault(row.leader(), 0L) >= versionNeeded);
+                .allMatch(row -> row.hasLeader() && versionsHeard.getOrDefault(row.leader(), 0L) >= needed);
     }
 }

@@ -4,6 +4,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** The consensus log under the controller, as one voter sees it. Any thread may call it; no call blocks. */
 public interface Quorum {
+    /** Every implementation takes a command of this size. A larger one may end the term. */
+    int MAX_COMMAND_BYTES = 3 << 20;
+
     /**
      * Appends a command. Completes once it is committed and {@link Listener#apply} has run for it here. A failure means
      * "unknown": the command may still commit. It always completes, at the latest soon after leadership is lost.

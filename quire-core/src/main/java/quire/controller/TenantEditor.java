@@ -21,6 +21,9 @@ import quire.model.Topic;
 final class TenantEditor {
     private static final int MAX_LOGINS = 16;
 
+    /** They go in one commit, which this keeps within {@link Quorum#MAX_COMMAND_BYTES}. */
+    private static final int MAX_TOPICS_DELETED = 100_000;
+
     private final Tenants committed;
     private final CatalogEditor topics;
     private final Draft draft;
@@ -74,6 +77,12 @@ final class TenantEditor {
             return AdminResult.refused(
                     Code.INVALID,
                     "tenant " + name + " still has " + owned.size() + " topics; delete them first, or with it");
+        }
+        if (owned.size() > MAX_TOPICS_DELETED) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "at most %d topics can be deleted with a tenant, but %s has %d; delete some first"
+                            .formatted(MAX_TOPICS_DELETED, name, owned.size()));
         }
         owned.forEach(topic -> topics.delete(topic.number()));
         if (current(name) != null || !owned.isEmpty()) {

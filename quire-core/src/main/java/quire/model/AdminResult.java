@@ -17,7 +17,9 @@ public record AdminResult(Code code, long value, String message) {
         TOO_FEW_NODES,
         /** No controller answered in time. The command may still take effect. */
         TIMED_OUT,
-        OVER_QUOTA
+        OVER_QUOTA,
+        /** Too many of the same tenant's commands are waiting. Nothing was done; worth retrying. */
+        THROTTLED
     }
 
     public static AdminResult ok(long value) {

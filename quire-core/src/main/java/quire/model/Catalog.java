@@ -69,6 +69,11 @@ public final class Catalog {
         return topicNumber < nextTopicNumber && !byNumber.containsKey(topicNumber);
     }
 
+    /** Rises with each deletion of a topic. For the writing thread only. */
+    public long deletions() {
+        return nextTopicNumber - 1 - byNumber.size();
+    }
+
     public long nextTopicNumber() {
         return nextTopicNumber;
     }

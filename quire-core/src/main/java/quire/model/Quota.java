@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** A limit on one tenant. All but {@link #PARTITIONS} apply on each node separately. Stored by ordinal. */
+/** A limit on one tenant. Some apply on each node separately, and others to the whole cluster. Stored by ordinal. */
 public enum Quota {
     /** A second. */
     BYTES_IN(32L << 20),
@@ -18,7 +18,7 @@ public enum Quota {
     PARTITIONS(1000),
     GROUPS(100),
     CONNECTIONS(1000),
-    /** In the partitions that the node leads. */
+    /** Counting each message once, however many replicas it has. */
     STORED_BYTES(100L << 30);
 
     public static final long UNLIMITED = Long.MAX_VALUE;
@@ -32,6 +32,10 @@ public enum Quota {
     /** For a tenant that can log in, unless an operator has said otherwise. */
     public long builtIn() {
         return builtIn;
+    }
+
+    public boolean isForCluster() {
+        return this == PARTITIONS || this == STORED_BYTES;
     }
 
     /** As operators write it, such as {@code bytes-in}. */

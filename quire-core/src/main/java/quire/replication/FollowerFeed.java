@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import quire.model.Entry;
+import quire.model.Headroom;
 import quire.model.JournalLog;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -86,7 +87,7 @@ final class FollowerFeed {
     void onAck(Ack ack) {
         progress.flushedEnd = Math.max(progress.flushedEnd, ack.flushedEnd());
         progress.round = Math.max(progress.round, ack.round());
-        progress.diskFull = ack.diskFull();
+        progress.headroom = ack.headroom();
         progress.silentTicks = 0;
         knownCommittedEnd = Math.max(knownCommittedEnd, ack.committedEnd());
         while (!unflushed.isEmpty() && unflushed.getFirst().end() <= ack.flushedEnd()) {
@@ -132,7 +133,7 @@ final class FollowerFeed {
                 && progress.flushedEnd == log.end()
                 && knownCommittedEnd >= log.committedEnd()
                 && progress.round >= round;
-        if (upToDate && !progress.diskFull) {
+        if (upToDate && progress.headroom == Headroom.AMPLE) {
             progress.silentTicks = 0;
             return;
         }

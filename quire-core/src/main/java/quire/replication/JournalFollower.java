@@ -105,7 +105,7 @@ public final class JournalFollower {
 
     private void acknowledge() {
         acknowledgedEnd = flushedEnd();
-        node.send(leader, new Ack(journal, epoch, acknowledgedEnd, log.committedEnd(), round, node.isDiskFull()));
+        node.send(leader, new Ack(journal, epoch, acknowledgedEnd, log.committedEnd(), round, node.headroom()));
     }
 
     private long flushedEnd() {

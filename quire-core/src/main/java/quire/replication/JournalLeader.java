@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quire.model.Entry;
+import quire.model.Headroom;
 import quire.model.JournalLog;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
@@ -74,7 +75,8 @@ public final class JournalLeader {
             own.round++;
         }
         for (FollowerFeed feed : feeds.values()) {
-            feed.sendNews(own.round, !feed.progress.diskFull || inSync.awaited().contains(feed.progress.member));
+            feed.sendNews(
+                    own.round, !feed.progress.isDiskFull() || inSync.awaited().contains(feed.progress.member));
         }
     }
 
@@ -133,14 +135,23 @@ public final class JournalLeader {
                 new JournalRequest.Resign(inSync.row().id(), inSync.row().epoch(), successor, false));
     }
 
-    /** Whether a disk that commits wait for is nearly full. */
-    public boolean awaitsFullDisk() {
+    /**
+     * The {@link Headroom} of the disks that commits wait for. One that alone is short of space doesn't count until it is
+     * full, since the other two will then go on without it.
+     */
+    public long headroom() {
+        long least = node.headroom();
+        long most = least;
+        long second = Long.MIN_VALUE;
         for (FollowerFeed feed : feeds.values()) {
-            if (feed.progress.diskFull && inSync.isAgreed(feed.progress.member)) {
-                return true;
+            long headroom = feed.progress.headroom;
+            if (inSync.isAgreed(feed.progress.member)) {
+                least = Math.min(least, headroom);
+                second = Math.max(second, Math.min(most, headroom));
+                most = Math.max(most, headroom);
             }
         }
-        return node.isDiskFull();
+        return least <= Headroom.FULL ? least : Math.max(least, second);
     }
 
     /** The nodes that are holding up a commit or a confirmation. */

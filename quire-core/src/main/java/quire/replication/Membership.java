@@ -72,7 +72,7 @@ final class Membership {
     }
 
     void review(Topology topology) {
-        own.diskFull = node.isDiskFull();
+        own.headroom = node.headroom();
         List<Progress> agreed = running(set.row().inSync());
         if (isUnfitToLead(agreed)) {
             request(new JournalRequest.Resign(set.row().id(), set.row().epoch(), JournalRow.NOBODY, true));
@@ -98,9 +98,9 @@ final class Membership {
         boolean cutOff = !followers.isEmpty()
                 && followers.stream().allMatch(follower -> follower.silentTicks > MAX_SILENT_TICKS);
         long healthy = followers.stream()
-                .filter(follower -> !follower.diskFull && !isLagging(follower))
+                .filter(follower -> !follower.isDiskFull() && !isLagging(follower))
                 .count();
-        return cutOff || ((own.diskFull || isLagging(own)) && healthy >= JournalRow.MIN_COPIES);
+        return cutOff || ((own.isDiskFull() || isLagging(own)) && healthy >= JournalRow.MIN_COPIES);
     }
 
     /** A journal that can't commit without a follower takes it as soon as it has caught up. */
@@ -114,7 +114,7 @@ final class Membership {
             }
             gate.startTrial(progress, tick);
             if (shortHanded
-                    || (gate.hasWaitedEnough(feed, tick) && isOnDuty(progress, topology) && !progress.diskFull)) {
+                    || (gate.hasWaitedEnough(feed, tick) && isOnDuty(progress, topology) && !progress.isDiskFull())) {
                 progress.forgive();
                 set.startJoining(progress.member);
             }
@@ -133,7 +133,7 @@ final class Membership {
             }
             if (isLagging(progress)) {
                 gate.holdBack(progress.member, tick);
-            } else if (isOnDuty(progress, topology) && (!progress.diskFull || own.diskFull)) {
+            } else if (isOnDuty(progress, topology) && (!progress.isDiskFull() || own.isDiskFull())) {
                 wanted.add(progress.member);
             } else {
                 spare.add(progress.member);

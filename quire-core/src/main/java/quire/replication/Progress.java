@@ -1,5 +1,6 @@
 package quire.replication;
 
+import quire.model.Headroom;
 import quire.model.Member;
 
 /** How far one incarnation of a replica has got in the leader's epoch. The leader keeps one for itself too. */
@@ -7,7 +8,7 @@ final class Progress {
     final Member member;
     long flushedEnd;
     long round;
-    boolean diskFull;
+    long headroom = Headroom.AMPLE;
 
     /** Ticks for which it has owed an answer and given none. */
     int silentTicks;
@@ -24,6 +25,10 @@ final class Progress {
 
     Progress(Member member) {
         this.member = member;
+    }
+
+    boolean isDiskFull() {
+        return headroom <= Headroom.FULL;
     }
 
     /** Ticks for which it alone has held up a commit or a confirmation, less those for which it has not. */

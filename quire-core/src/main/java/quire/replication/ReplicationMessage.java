@@ -53,7 +53,7 @@ public sealed interface ReplicationMessage extends Message {
             implements ReplicationMessage {}
 
     /** @param flushedEnd entries before this are the leader's, and on the follower's disk */
-    record Ack(int journal, int epoch, long flushedEnd, long committedEnd, long round, boolean diskFull)
+    record Ack(int journal, int epoch, long flushedEnd, long committedEnd, long round, long headroom)
             implements ReplicationMessage {}
 
     /** The leader holds nothing before {@code start} in journal order, so the follower must copy partitions. */
@@ -84,7 +84,7 @@ public sealed interface ReplicationMessage extends Message {
                         .int64(m.flushedEnd())
                         .int64(m.committedEnd())
                         .int64(m.round())
-                        .bool(m.diskFull());
+                        .int64(m.headroom());
             case TooFarBehind m -> head(4, out).int64(m.start());
             case Deposed _ -> head(5, out);
         }
@@ -110,7 +110,7 @@ public sealed interface ReplicationMessage extends Message {
                         in.int64(),
                         in.int64(),
                         in.list(Entry::read));
-            case 3 -> new Ack(journal, epoch, in.int64(), in.int64(), in.int64(), in.bool());
+            case 3 -> new Ack(journal, epoch, in.int64(), in.int64(), in.int64(), in.int64());
             case 4 -> new TooFarBehind(journal, epoch, in.int64());
             case 5 -> new Deposed(journal, epoch);
             default -> throw new MalformedException("unknown kind of replication message " + tag);

@@ -1,5 +1,6 @@
 package quire.replication;
 
+import quire.model.Headroom;
 import quire.model.JournalRequest;
 import quire.model.Member;
 import quire.model.Network;
@@ -8,7 +9,12 @@ import quire.model.Network;
 public interface Surroundings extends Network {
     Member self();
 
-    boolean isDiskFull();
+    /** See {@link Headroom}. */
+    long headroom();
+
+    default boolean isDiskFull() {
+        return headroom() <= Headroom.FULL;
+    }
 
     boolean hearsController();
 

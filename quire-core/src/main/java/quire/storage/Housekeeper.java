@@ -18,6 +18,7 @@ final class Housekeeper {
     private final Contents contents;
     private final SpaceGauge gauge;
     private final Reclaimer reclaimer;
+    private final Erasure erasure;
     private final IndexRebuild rebuild;
     private final HoleAudit audit;
     private final Scrubber scrubber;
@@ -33,6 +34,7 @@ final class Housekeeper {
         this.contents = new Contents(parts, listing);
         this.gauge = new SpaceGauge(parts, reserve, contents);
         this.reclaimer = new Reclaimer(parts, contents, gauge, log, random);
+        this.erasure = new Erasure(parts, log, contents, reclaimer, listing);
         this.rebuild = new IndexRebuild(parts, contents);
         this.audit = new HoleAudit(parts);
         this.scrubber = new Scrubber(parts);
@@ -42,6 +44,10 @@ final class Housekeeper {
 
     SpaceGauge gauge() {
         return gauge;
+    }
+
+    Erasure erasure() {
+        return erasure;
     }
 
     /** For the engine thread. */
@@ -77,6 +83,7 @@ final class Housekeeper {
             scrubber.tick(outlook);
         }
         boolean worked = reclaimer.step(outlook);
+        worked |= attempt(() -> erasure.step(outlook));
         worked |= attempt(() -> parts.index().step(gauge.roomBytes() / 2));
         worked |= attempt(() -> rebuild.step(outlook));
         worked |= attempt(() -> audit.step(outlook));

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -167,6 +168,11 @@ public final class LogStore implements Store {
         }
     }
 
+    @Override
+    public void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen) {
+        housekeeper.erasure().request(deletions, isDeleted, evenIfSeen);
+    }
+
     private void noteFlush() {
         // All are brought up to date before any is announced, because the listener may append or drop.
         List<Holdings> risen = new ArrayList<>();
@@ -251,6 +257,11 @@ public final class LogStore implements Store {
     @Override
     public Space space() {
         return housekeeper.gauge().space(log.endAddress());
+    }
+
+    @Override
+    public long headroom() {
+        return housekeeper.gauge().headroom(log.endAddress());
     }
 
     @Override

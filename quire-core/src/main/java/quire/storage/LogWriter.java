@@ -150,7 +150,7 @@ final class LogWriter {
         return address;
     }
 
-    private void closeSegment() {
+    void closeSegment() {
         if (segment != null) {
             closedSegments.add(new ClosedSegment(segment, segmentEntries));
             segmentEntries = new EntryList();

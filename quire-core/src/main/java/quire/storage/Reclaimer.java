@@ -41,6 +41,9 @@ final class Reclaimer {
     private final SequencedSet<FileUsage> unsurveyed = new LinkedHashSet<>();
 
     private final SequencedSet<DataFile> unsettled;
+    /** Those that must go however much of them is live, in the order in which they were found. */
+    private final SequencedSet<FileUsage> condemned = new LinkedHashSet<>();
+
     private final Deque<FileUsage> toCheckBeforeSplit = new ArrayDeque<>();
     private final List<FileUsage> chosen = new ArrayList<>();
     private @Nullable Split split;
@@ -99,6 +102,26 @@ final class Reclaimer {
         surveyOrder.addLast(usage);
     }
 
+    /** Has the file deleted or split. Returns false if it can't be yet, because it holds uncommitted entries. */
+    boolean condemn(DataFile file, Outlook outlook) throws IOException {
+        FileUsage usage = settled.get(file);
+        if (usage != null) {
+            condemned.add(usage);
+            if (!chosen.contains(usage)) {
+                survey(usage, outlook);
+            }
+        }
+        return usage != null;
+    }
+
+    boolean hasCondemned() {
+        return !condemned.isEmpty();
+    }
+
+    boolean isSplitting() {
+        return split != null;
+    }
+
     /** Returns whether it did anything. */
     boolean step(Outlook outlook) throws IOException {
         boolean isShortOfSpace = gauge.space(outlook.flushedAddress()) != Store.Space.ENOUGH;
@@ -124,6 +147,10 @@ final class Reclaimer {
         long tolerated = isShortOfSpace
                 ? outlook.retainedBytes() / 64
                 : Math.max(parts.config().segmentBytes() / 8, outlook.retainedBytes() / 8);
+        if (gauge.space(outlook.flushedAddress()) == Store.Space.FULL) {
+            // Consumer groups go on writing, and what they have overwritten must come back before their room runs out.
+            tolerated = Math.min(tolerated, parts.config().segmentBytes() / 4);
+        }
         if (unlocatedDeadBytes <= tolerated) {
             return false;
         }
@@ -177,7 +204,7 @@ final class Reclaimer {
     }
 
     private boolean choose(Outlook outlook, boolean isShortOfSpace) {
-        chosen.addAll(policy.choose(settled.values(), outlook, isShortOfSpace, gauge.roomBytes()));
+        chosen.addAll(policy.choose(settled.values(), condemned, outlook, isShortOfSpace, gauge.roomBytes()));
         chosen.forEach(surveyOrder::remove);
         chosen.forEach(unsurveyed::remove);
         toCheckBeforeSplit.addAll(chosen);
@@ -214,6 +241,7 @@ final class Reclaimer {
         settled.remove(file);
         surveyOrder.remove(usage);
         chosen.remove(usage);
+        condemned.remove(usage);
         contents.forget(file);
         parts.trash().add(file);
         parts.trash().add(Contents.nameFor(file), 0);

@@ -38,7 +38,11 @@ final class Reserve implements Disk {
     }
 
     int sparePieces() {
-        return Math.max(0, pieces() - CHECKPOINT_PIECES);
+        return spareOf(pieces());
+    }
+
+    static int spareOf(int pieces) {
+        return Math.max(0, pieces - CHECKPOINT_PIECES);
     }
 
     /** Whether a write has found the disk full since {@link #takeDrawnOn}. */

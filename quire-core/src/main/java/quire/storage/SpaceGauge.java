@@ -1,6 +1,7 @@
 package quire.storage;
 
 import java.io.IOException;
+import quire.model.Headroom;
 import quire.storage.Store.Space;
 
 /**
@@ -8,8 +9,8 @@ import quire.storage.Store.Space;
  * measurements the engine thread allows for what it has appended since, so that a burst can't overshoot.
  */
 final class SpaceGauge {
-    /** @param lowAt the log address at which space will be low, if nothing is freed; likewise {@code fullAt} */
-    private record Reading(long usedBytes, long freeBytes, long lowAt, long fullAt) {
+    /** @param lowAt the log address at which space will be low, if nothing is freed; likewise the later ones */
+    private record Reading(long usedBytes, long freeBytes, long lowAt, long scarceAt, long fullAt, long exhaustedAt) {
         Space at(long logAddress) {
             return logAddress >= fullAt ? Space.FULL : logAddress >= lowAt ? Space.LOW : Space.ENOUGH;
         }
@@ -18,7 +19,8 @@ final class SpaceGauge {
     private final StoreParts parts;
     private final Reserve reserve;
     private final Contents contents;
-    private volatile Reading reading = new Reading(0, 0, Long.MAX_VALUE, Long.MAX_VALUE);
+    private volatile Reading reading =
+            new Reading(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     private boolean hasRoomToSpare;
 
     SpaceGauge(StoreParts parts, Reserve reserve, Contents contents) {
@@ -29,6 +31,14 @@ final class SpaceGauge {
 
     Space space(long logAddress) {
         return reserve.isDrawnOn() ? Space.FULL : reading.at(logAddress);
+    }
+
+    long headroom(long logAddress) {
+        Reading now = reading;
+        if (reserve.isDrawnOn() || logAddress >= now.fullAt) {
+            return logAddress >= now.exhaustedAt ? Headroom.EXHAUSTED : Headroom.FULL;
+        }
+        return logAddress >= now.scarceAt ? now.fullAt - logAddress : Headroom.AMPLE;
     }
 
     /** How much more may be used before space is low. Negative if it is. */
@@ -58,7 +68,8 @@ final class SpaceGauge {
                 + parts.spares().bytes()
                 + parts.trash().bytesOnDisk()
                 + (long) reserve.pieces() * config.reservePieceBytes();
-        long free = Math.max(0, Math.min(parts.disk().freeBytes(), config.maxBytes() - used));
+        long balance = Math.min(parts.disk().freeBytes(), config.maxBytes() - used);
+        long free = Math.max(0, balance);
         long capacity = used + free;
         long margin = Math.clamp(capacity / 8, 4L * config.reservePieceBytes(), 64L * config.reservePieceBytes());
         // Writes resume only with some room, or they would stop again at once.
@@ -66,16 +77,32 @@ final class SpaceGauge {
         long fullBelow = wasFull ? margin + margin / 4 : margin;
         // Nor should the warning come and go with each checkpoint.
         boolean wasLow = reading.at(logAddress) != Space.ENOUGH;
-        long lowBelow = Math.max(2 * margin, capacity / 8) + (wasLow ? margin / 4 : 0);
+        long warnBelow = Math.max(2 * margin, capacity / 8);
+        long lowBelow = warnBelow + (wasLow ? margin / 4 : 0);
+        // An operator is warned a while before any tenant is refused.
+        long scarceBelow = warnBelow - (warnBelow - margin) / 4;
+        // Consumer groups may use all that is free and half of the spare reserve. The other half is for splitting.
+        long keptBytes = (long) Reserve.spareOf(wantedPieces()) * config.reservePieceBytes() / 2;
+        long groupBytes = balance + (long) reserve.sparePieces() * config.reservePieceBytes() - keptBytes;
         boolean isFull = reserve.takeDrawnOn() || wasFull && free >= fullBelow && reserve.pieces() < Reserve.MIN_PIECES;
         hasRoomToSpare = free >= fullBelow;
-        reading = new Reading(used, free, logAddress + free - lowBelow, isFull ? 0 : logAddress + free - fullBelow);
+        reading = new Reading(
+                used,
+                free,
+                logAddress + free - lowBelow,
+                logAddress + free - scarceBelow,
+                isFull ? 0 : logAddress + free - fullBelow,
+                logAddress + groupBytes);
+    }
+
+    private int wantedPieces() {
+        return Math.clamp(
+                parts.files().bytes() / 8 / parts.config().reservePieceBytes(), Reserve.MIN_PIECES, Reserve.MAX_PIECES);
     }
 
     /** The reserve grows and shrinks with the data, a piece at a time, so an empty node takes little. */
     void adjustReserve() throws IOException {
-        long wanted = Math.clamp(
-                parts.files().bytes() / 8 / parts.config().reservePieceBytes(), Reserve.MIN_PIECES, Reserve.MAX_PIECES);
+        int wanted = wantedPieces();
         if (hasRoomToSpare && reserve.pieces() < wanted) {
             hasRoomToSpare = reserve.addPiece();
         } else if (hasRoomToSpare && reserve.pieces() > wanted * 3 / 2) {

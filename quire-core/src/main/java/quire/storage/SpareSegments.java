@@ -48,6 +48,7 @@ final class SpareSegments {
 
     private OptionalLong startMillis = OptionalLong.empty();
     private long uptimeMillis;
+    private long reusableFromAddress;
     private long takes;
     private long allowedBytes;
     /** At first far enough back for the log to count as busy: a restarted node is about to catch up. */
@@ -73,6 +74,7 @@ final class SpareSegments {
     void dispose(DataFile retired) throws IOException {
         Spare spare = spareFrom(retired);
         boolean isWorthKeeping = !isOverdue(spare)
+                && retired.address() >= reusableFromAddress
                 && !retired.isSorted()
                 && !retired.isDamaged()
                 && retired.length() >= segmentBytes / 2;
@@ -159,16 +161,30 @@ final class SpareSegments {
                 open = segment;
                 continue;
             }
-            try {
-                disk.truncate(segment.name(), segment.length() + LogRecord.HEADER_BYTES);
-            } catch (NoSuchFileException lost) {
-                // The scrubber reports that.
-            }
-            synchronized (this) {
-                unfilled.remove(segment);
-            }
+            cutOffEarlierLife(segment);
         }
         return open;
+    }
+
+    /** Drops whatever a closed segment's file holds beyond its records. */
+    void cutOffEarlierLife(DataFile segment) throws IOException {
+        try {
+            disk.truncate(segment.name(), segment.length() + LogRecord.HEADER_BYTES);
+            disk.sync(segment.name());
+        } catch (NoSuchFileException lost) {
+            // The scrubber reports that.
+        }
+        synchronized (this) {
+            unfilled.remove(segment);
+        }
+    }
+
+    /** Deletes every spare, and from now on makes none of a segment before this address. */
+    void reuseOnlyFrom(long address) throws IOException {
+        reusableFromAddress = address;
+        while (take() instanceof Spare spare) {
+            disk.delete(spare.name);
+        }
     }
 
     private synchronized List<DataFile> mostlyUnfilled() {

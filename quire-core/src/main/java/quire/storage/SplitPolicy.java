@@ -23,6 +23,7 @@ final class SplitPolicy {
 
     private final StoreConfig config;
     private long nextSortMillis = Long.MIN_VALUE;
+    private long nextErasureMillis = Long.MIN_VALUE;
 
     SplitPolicy(StoreConfig config) {
         this.config = config;
@@ -30,15 +31,25 @@ final class SplitPolicy {
 
     /**
      * @param settled oldest first
+     * @param condemned those of them that hold a deleted topic's messages
      * @param roomBytes how much may be written before anything is freed
      */
-    List<FileUsage> choose(Collection<FileUsage> settled, Outlook outlook, boolean isShortOfSpace, long roomBytes) {
+    List<FileUsage> choose(
+            Collection<FileUsage> settled,
+            Collection<FileUsage> condemned,
+            Outlook outlook,
+            boolean isShortOfSpace,
+            long roomBytes) {
         long segment = config.segmentBytes();
         long limit = Math.min(roomBytes, segment);
         List<FileUsage> damaged = fitting(
                 settled.stream().filter(usage -> usage.file.isDamaged()).toList(), Math.min(roomBytes, 4 * segment));
         if (!damaged.isEmpty()) {
             return damaged;
+        }
+        List<FileUsage> erased = erasures(condemned, outlook.nowMillis(), Math.min(roomBytes, 2 * segment));
+        if (!erased.isEmpty()) {
+            return erased;
         }
         long deadBytes = settled.stream().mapToLong(FileUsage::deadBytes).sum();
         boolean isPressed = isShortOfSpace || deadBytes > outlook.retainedBytes() / 5 + 12 * segment;
@@ -56,6 +67,17 @@ final class SplitPolicy {
         }
         List<FileUsage> small = smallAlike(settled);
         return small.isEmpty() ? oldSegments(settled, outlook.nowMillis(), roomBytes) : small;
+    }
+
+    /** They get half a segment a second, which bounds what a tenant can make a node copy by deleting topics. */
+    private List<FileUsage> erasures(Collection<FileUsage> condemned, long nowMillis, long limitBytes) {
+        if (nowMillis < nextErasureMillis || condemned.isEmpty()) {
+            return List.of();
+        }
+        List<FileUsage> chosen = fitting(List.copyOf(condemned), limitBytes);
+        long bytes = chosen.stream().mapToLong(FileUsage::liveBytes).sum();
+        nextErasureMillis = nowMillis + 2_000 * bytes / config.segmentBytes();
+        return chosen;
     }
 
     private static List<FileUsage> emptiest(Collection<FileUsage> files, double maxLiveFraction) {

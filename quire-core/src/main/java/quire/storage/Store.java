@@ -2,7 +2,9 @@ package quire.storage;
 
 import java.io.IOException;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import quire.model.Entry;
+import quire.model.Headroom;
 import quire.model.OffsetRange;
 
 /** All of one node's replicas. Called only by the engine thread, which it never blocks, unless a method says otherwise. */
@@ -27,6 +29,15 @@ public interface Store {
     /** Forgets a replica and frees its space. A later {@link #replica} starts empty, and never sees the old data. */
     void drop(int journal);
 
+    /**
+     * Soon removes from the disk every batch of these partitions that is no longer retained.
+     *
+     * @param deletions how many topics have ever been deleted
+     * @param isDeleted given a partition's id, on any thread
+     * @param evenIfSeen otherwise it does nothing if it has been told this number before, even before a restart
+     */
+    void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen);
+
     /** Called about ten times a second, to start checkpoints, splitting and scrubbing. Writes nothing when idle. */
     void tick(long nowMillis);
 
@@ -38,6 +49,9 @@ public interface Store {
 
     Space space();
 
+    /** See {@link Headroom}. */
+    long headroom();
+
     /** Any thread may call it. */
     StoreStats stats();
 
@@ -47,7 +61,7 @@ public interface Store {
     enum Space {
         ENOUGH,
         LOW,
-        /** Clients' batches and copies must be refused. Control entries and splitting use the reserve that is left. */
+        /** Tenants' batches and copies must be refused. Groups, control entries and splitting use what is left. */
         FULL
     }
 

@@ -48,7 +48,8 @@ class TenantEditorTest {
     /** All in one commit, which travels as bytes. */
     private List<Code> commit(AdminCommand... commands) {
         var draft = new Draft(state.topology());
-        var topics = new CatalogEditor(state.catalog(), draft, new ControllerConfig(0, 1500, 600_000, 1_000_000));
+        var topics =
+                new CatalogEditor(state.catalog(), draft, new ControllerConfig(0, 1500, 600_000, 1_000_000), _ -> {});
         var tenants = new TenantEditor(state.catalog().tenants(), topics, draft);
         List<Code> codes = new ArrayList<>();
         for (AdminCommand command : commands) {

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import quire.model.Address;
 import quire.model.Entry;
+import quire.model.Headroom;
 import quire.model.JournalLog;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
@@ -69,7 +70,7 @@ class FullLinkTest {
     private void carry(Member follower, int batches) {
         int node = follower.node();
         flushedEnd[node] = Math.min(sentEnd[node], flushedEnd[node] + batches);
-        leader.onMessage(follower, new ReplicationMessage.Ack(0, 1, flushedEnd[node], 0, 0, false));
+        leader.onMessage(follower, new ReplicationMessage.Ack(0, 1, flushedEnd[node], 0, 0, Headroom.AMPLE));
     }
 
     private JournalLeader lead() {
@@ -107,8 +108,8 @@ class FullLinkTest {
         }
 
         @Override
-        public boolean isDiskFull() {
-            return false;
+        public long headroom() {
+            return Headroom.AMPLE;
         }
 
         @Override

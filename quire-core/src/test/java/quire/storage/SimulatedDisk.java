@@ -1,7 +1,9 @@
 package quire.storage;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -130,6 +132,23 @@ public final class SimulatedDisk implements Disk {
 
     public synchronized long usedBytes() {
         return files.values().stream().mapToLong(file -> file.cached.length).sum();
+    }
+
+    public synchronized List<String> filesHolding(String text) {
+        List<String> names = new ArrayList<>();
+        list().forEach((name, length) -> {
+            try {
+                if (StandardCharsets.ISO_8859_1
+                        .decode(read(name, 0, length.intValue()))
+                        .toString()
+                        .contains(text)) {
+                    names.add(name);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return names;
     }
 
     public synchronized void flipBit(String name, long position) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
+import quire.broker.LedJournal;
 import quire.broker.Standing;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
@@ -118,6 +119,16 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
                 .thenCompose(answer -> safeWhenStale.test(answer)
                         ? CompletableFuture.completedFuture(answer)
                         : confirm(List.of(log), Errors.NOT_COORDINATOR).thenApply(_ -> answer));
+    }
+
+    /**
+     * Whether the group's shard can't be written for lack of disk space. Requests that need a write are then refused with
+     * an error that applications see. The library's own would have clients look for a coordinator for ever, in silence.
+     */
+    boolean isOutOfSpace(String groupId) {
+        return shardTopic() instanceof Topic topic
+                && broker.led(topic.journalOf(Shards.shardOf(groupId, topic))) instanceof LedJournal journal
+                && journal.isOutOfSpace();
     }
 
     /** Asks about all of this node's shards. It fails rather than leave out one that is changing hands. */

@@ -50,6 +50,9 @@ final class MembershipApis {
     }
 
     private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
+        if (coordinator.isOutOfSpace(request.groupId())) {
+            return CompletableFuture.failedFuture(Errors.KAFKA_STORAGE_ERROR.exception());
+        }
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         return coordinator
                 .askOnceLoaded(
@@ -108,6 +111,10 @@ final class MembershipApis {
 
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> consumerHeartbeat(
             RequestContext context, ConsumerGroupHeartbeatRequestData request) {
+        if (request.memberEpoch() == 0 && coordinator.isOutOfSpace(request.groupId())) {
+            return CompletableFuture.failedFuture(
+                    Errors.KAFKA_STORAGE_ERROR.exception("The cluster's disks are full."));
+        }
         return coordinator
                 .ask(
                         context.caller(),

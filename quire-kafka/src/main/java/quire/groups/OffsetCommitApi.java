@@ -44,6 +44,10 @@ final class OffsetCommitApi {
 
     private CompletableFuture<OffsetCommitResponseData> commit(
             RequestContext context, OffsetCommitRequestData request) {
+        if (coordinator.isOutOfSpace(request.groupId())) {
+            return CompletableFuture.completedFuture(
+                    OffsetCommitRequest.getErrorResponse(request, Errors.KAFKA_STORAGE_ERROR));
+        }
         request.setRetentionTimeMs(Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
         List<Unknown> unknown = takeOutUnknown(request, context.caller());
         CompletableFuture<OffsetCommitResponseData> committed = coordinator

@@ -75,6 +75,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public volatile boolean urgentReads;
     /** Makes reads from disk fail, as they do while damage is being mended. */
     public volatile boolean damaged;
+
+    public volatile boolean outOfSpace;
     /** Decides each append's outcome. With TIMED_OUT it is appended all the same; with other failures it is not. */
     public volatile Function<byte[], Outcome> appendFault = _ -> Outcome.OK;
 

@@ -78,6 +78,11 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
+    public boolean isOutOfSpace() {
+        return broker.outOfSpace;
+    }
+
+    @Override
     public CompletableFuture<Boolean> confirm() {
         return broker.confirmed.thenCompose(answer -> broker.ask(() -> answer));
     }

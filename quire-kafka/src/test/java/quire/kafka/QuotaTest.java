@@ -11,11 +11,10 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.broker.Outcome;
 import quire.kafka.quota.Usage;
 import quire.model.Change;
 import quire.model.Quota;
@@ -87,15 +86,9 @@ class QuotaTest {
     }
 
     @Test
-    void aFullTenantWritesAgainOnceItHasDeletedSomething() {
-        node.setQuotas("acme", Map.of(Quota.STORED_BYTES, 150_000L));
-        assertThat(SecureServer.errorsIn(write(acme, "acme.orders"))).isEmpty();
+    void aTenantThatHasStoredAllThatItMayIsRefusedForGood() {
+        node.broker.appendFault = _ -> Outcome.OVER_QUOTA;
         assertThat(SecureServer.errorsIn(write(acme, "acme.orders"))).containsExactly(Errors.POLICY_VIOLATION);
-
-        acme.call(Trespasses.request(ApiKeys.DELETE_RECORDS, Trespasses.Target.of(orders, ""), 2), ApiMessage.class);
-        TestServer.await(
-                "there is room",
-                () -> SecureServer.errorsIn(write(acme, "acme.orders")).isEmpty());
     }
 
     @Test

@@ -31,6 +31,7 @@ record Orders(NodeView node) {
                 Response.text(
                         ApiException.UNAVAILABLE,
                         "no controller answered, though it may yet take effect; see `quire status`");
+            case THROTTLED -> Response.text(ApiException.UNAVAILABLE, result.message());
             case ALREADY_EXISTS, INVALID, TOO_FEW_NODES, OVER_QUOTA ->
                 Response.text(ApiException.CONFLICT, result.message());
         };

@@ -180,6 +180,9 @@ final class Consensus {
             if (!believesItLeads) {
                 return CompletableFuture.failedFuture(new IllegalStateException("not the leader"));
             }
+            if (command != null && command.length > MAX_COMMAND_BYTES) {
+                throw world.violation("a commit of %d bytes would end the controller's term", command.length);
+            }
             CompletableFuture<Void> done = new CompletableFuture<>();
             unanswered.removeIf(CompletableFuture::isDone);
             unanswered.add(done);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
@@ -293,6 +294,11 @@ public final class SimulatedNode {
     long diskDelay() {
         long most = Math.max(slowDiskDelay, cluster.blueprint.flushMicros);
         return world.random.nextLong(most / 2, most);
+    }
+
+    /** The files in which the text appears, whether or not they are in use. */
+    public List<String> filesHolding(String text) {
+        return disk.filesHolding(text);
     }
 
     /** How many writes, flushes and other changes its disk has had. */

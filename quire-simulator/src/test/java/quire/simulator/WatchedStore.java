@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.Entry;
 import quire.model.OffsetRange;
@@ -67,6 +68,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen) {
+        store.erase(deletions, isDeleted, evenIfSeen);
+    }
+
+    @Override
     public long diskId() {
         return store.diskId();
     }
@@ -104,6 +110,11 @@ final class WatchedStore implements Store {
     @Override
     public Space space() {
         return store.space();
+    }
+
+    @Override
+    public long headroom() {
+        return store.headroom();
     }
 
     @Override

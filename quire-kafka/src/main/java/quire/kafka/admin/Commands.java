@@ -100,6 +100,7 @@ final class Commands {
             case TOO_FEW_NODES -> Errors.INVALID_REPLICATION_FACTOR;
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case OVER_QUOTA -> Errors.POLICY_VIOLATION;
+            case THROTTLED -> Errors.THROTTLING_QUOTA_EXCEEDED;
         };
         return result.isOk() ? ApiError.NONE : new ApiError(error, result.message());
     }

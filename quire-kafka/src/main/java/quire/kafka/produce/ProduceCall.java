@@ -160,9 +160,8 @@ final class ProduceCall {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch was refused, and must be sent again first.");
         } else if (!directory.caller().isUnrestricted() && isProducerIdInvented(batch)) {
             refuseForNow(write, batch, Errors.NOT_ENOUGH_REPLICAS);
-        } else if (!exchange.allowance().tryWrite(topic, batch.length)) {
-            write.refuse(Errors.POLICY_VIOLATION, "The tenant has stored all that its quota allows.");
         } else {
+            exchange.allowance().chargeWrite(topic, batch.length);
             write.batch = null;
             unfinished.incrementAndGet();
             directory.broker().append(topic, write.partition.index(), batch, Broker.ANY_OFFSET, write);

@@ -16,18 +16,18 @@ final class Account {
     private final String tenant;
     private final long tenantId;
     private final Tenants tenants;
-    private final StoredBytes storedBytes;
+
     private final long[] limits = new long[QUOTAS.length];
     private final long[] totals = new long[RATES];
     private final TokenBucket[] buckets = new TokenBucket[RATES];
     private long limitsVersion = -1;
     private int connections;
 
-    Account(String tenant, Tenants tenants, StoredBytes storedBytes) {
+    Account(String tenant, Tenants tenants) {
         this.tenant = tenant;
         this.tenantId = tenants.idOf(tenant).value();
         this.tenants = tenants;
-        this.storedBytes = storedBytes;
+
         long now = System.nanoTime();
         Arrays.setAll(buckets, _ -> new TokenBucket(now));
     }
@@ -45,11 +45,6 @@ final class Account {
 
     synchronized int waitMillis(Quota rate) {
         return buckets[rate.ordinal()].waitMillis(limit(rate), System.nanoTime());
-    }
-
-    synchronized boolean tryStore(int bytes) {
-        long limit = limit(Quota.STORED_BYTES);
-        return limit == Quota.UNLIMITED || storedBytes.tryAdd(bytes, limit);
     }
 
     synchronized boolean tryConnect() {

@@ -64,9 +64,7 @@ public final class Accounts {
                 pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
             });
         }
-        return byTenant.computeIfAbsent(
-                tenant,
-                _ -> new Account(tenant, tenants, new StoredBytes(() -> count(tenant), background, System::nanoTime)));
+        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants));
     }
 
     private boolean isGone(String tenant) {
@@ -87,20 +85,20 @@ public final class Accounts {
 
     public Usage usage(String tenant) {
         Account account = find(tenant);
-        long stored = count(tenant).bytes();
+        long stored = storedBytes(tenant);
         return account == null ? new Usage(tenant, 0, 0, 0, 0, stored) : account.usage(stored);
     }
 
-    private StoredBytes.Count count(String tenant) {
+    private long storedBytes(String tenant) {
         long bytes = 0;
-        int partitions = 0;
+
         for (Topic topic : broker.cluster().catalog().topicsOf(tenant)) {
-            partitions += topic.partitionCount();
+
             for (int index = 0; index < topic.partitionCount(); index++) {
                 LedJournal journal = broker.led(topic.journalOf(index));
                 bytes += journal == null ? 0 : journal.retainedBytes(topic.partitionId(index));
             }
         }
-        return new StoredBytes.Count(bytes, partitions);
+        return bytes;
     }
 }

@@ -50,17 +50,10 @@ public final class ConnectionAllowance {
         }
     }
 
-    /** False if the tenant may store no more. */
-    public boolean tryWrite(Topic topic, int bytes) {
-        if (!isMetered()) {
-            return true;
+    public void chargeWrite(Topic topic, int bytes) {
+        if (isMetered()) {
+            writer = charge(accountOf(topic), Quota.BYTES_IN, bytes, writer);
         }
-        Account account = accountOf(topic);
-        if (!account.tryStore(bytes)) {
-            return false;
-        }
-        writer = charge(account, Quota.BYTES_IN, bytes, writer);
-        return true;
     }
 
     public void chargeRead(Topic topic, int bytes) {

@@ -78,6 +78,11 @@ final class StandInJournal implements LedJournal {
     }
 
     @Override
+    public boolean isOutOfSpace() {
+        return false;
+    }
+
+    @Override
     public CompletableFuture<Boolean> confirm() {
         return CompletableFuture.completedFuture(true);
     }

@@ -1,0 +1,73 @@
+package quire.broker;
+
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import quire.broker.capacity.QuietReserve;
+import quire.broker.capacity.StoredBytesCensus;
+import quire.broker.capacity.StoredBytesMessage;
+import quire.broker.capacity.StoredBytesQuota;
+import quire.broker.capacity.TenantBytes;
+import quire.model.ClusterState;
+import quire.model.Headroom;
+import quire.model.Network;
+import quire.model.Topic;
+import quire.partition.JournalState;
+
+/** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
+final class SpaceAdmission {
+    private final StoredBytesCensus census;
+    private final StoredBytesQuota quota;
+    private final QuietReserve reserve;
+
+    /** @param inSync gives a journal's committed state, or null unless this node is in its in-sync set */
+    SpaceAdmission(
+            ClusterState cluster,
+            IntFunction<@Nullable JournalState> inSync,
+            Network network,
+            LongSupplier requestIds) {
+        TenantBytes local = new TenantBytes(cluster.catalog(), inSync);
+        this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
+        this.quota = new StoredBytesQuota(cluster, local, census);
+        this.reserve = new QuietReserve(local);
+    }
+
+    /** @param headroom of the journal's disks */
+    Outcome check(Write write, int journal, long headroom) {
+        String tenant = write.topic().tenant();
+
+        if (tenant.equals(Topic.GROUPS)) {
+            return headroom == Headroom.EXHAUSTED ? Outcome.DISK_FULL : Outcome.OK;
+        }
+        if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
+            return Outcome.DISK_FULL;
+        }
+        return switch (quota.check(tenant, write.batch().length)) {
+            case FITS -> Outcome.OK;
+            case OVER -> Outcome.OVER_QUOTA;
+            case UNSURE -> Outcome.UNAVAILABLE;
+        };
+    }
+
+    void charge(Write write, int journal) {
+        quota.charge(write.topic().tenant(), write.batch().length);
+        reserve.charge(write.topic().tenant(), journal, write.batch().length);
+    }
+
+    /** To be called at each tick for each journal that this node leads. */
+    void observe(long headroom) {
+        if (headroom != Headroom.AMPLE) {
+            reserve.noteScarcity();
+        }
+    }
+
+    void receive(int from, StoredBytesMessage message) {
+        census.receive(from, message);
+    }
+
+    void tick() {
+        census.tick();
+        quota.tick();
+        reserve.tick();
+    }
+}

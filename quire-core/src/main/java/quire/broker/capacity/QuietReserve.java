@@ -1,0 +1,74 @@
+package quire.broker.capacity;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
+import java.util.Map;
+import quire.model.Ticks;
+
+/**
+ * Shares out the last of the disks' room. While it is scarce, a tenant may write as long as it either stores little or has
+ * hardly grown since the scarcity began. Both are measured against the room that is left, so the less there is, the more
+ * tenants are refused, those that grow fastest first, and no number of them takes it all.
+ */
+public final class QuietReserve {
+    private static final int GROWTH_PARTS = 16;
+    private static final int SMALL_TENANT_PARTS = 2;
+    private static final int FORGET_TICKS = Ticks.PER_SECOND;
+
+    /** Over the journals that the tenant has written to here since space became scarce. */
+    private static final class Growth {
+        final IntSet journals = new IntOpenHashSet(2);
+        long bytesAtFirst;
+        long bytes;
+        long recountTick;
+
+        boolean isModest(long headroom) {
+            return bytes < headroom / SMALL_TENANT_PARTS || bytes - bytesAtFirst < headroom / GROWTH_PARTS;
+        }
+    }
+
+    private final TenantBytes local;
+    private Map<String, Growth> byTenant = new HashMap<>();
+    private long tick;
+    private long scarceTick;
+
+    public QuietReserve(TenantBytes local) {
+        this.local = local;
+    }
+
+    /** @param headroom of the journal's disks; positive */
+    public boolean allows(String tenant, int journal, long headroom) {
+        noteScarcity();
+        Growth growth = byTenant.computeIfAbsent(tenant, _ -> new Growth());
+        if (growth.journals.add(journal)) {
+            long held = local.count(tenant, IntSet.of(journal)).bytes();
+            growth.bytesAtFirst += held;
+            growth.bytes += held;
+        }
+        // What has expired since doesn't count against it.
+        if (!growth.isModest(headroom) && tick >= growth.recountTick) {
+            TenantBytes.Count count = local.count(tenant, growth.journals);
+            growth.bytes = count.bytes();
+            growth.recountTick = tick + count.restTicks();
+        }
+        return growth.isModest(headroom);
+    }
+
+    public void charge(String tenant, int journal, int bytes) {
+        if (byTenant.get(tenant) instanceof Growth growth && growth.journals.contains(journal)) {
+            growth.bytes += bytes;
+        }
+    }
+
+    /** To be called at each tick for as long as a journal that this node leads is short of room. */
+    public void noteScarcity() {
+        scarceTick = tick;
+    }
+
+    public void tick() {
+        if (++tick - scarceTick > FORGET_TICKS && !byTenant.isEmpty()) {
+            byTenant = new HashMap<>();
+        }
+    }
+}
