@@ -62,7 +62,11 @@ public final class BareTls {
             var theirs = new RecordCipher(expand(secret, "s hs traffic", hash(transcript.toByteArray()), KEY_BYTES));
             while (!hasMessage(transcript.toByteArray(), FINISHED)) {
                 byte[] plain = theirs.open(readRecord(in, DATA));
-                transcript.write(plain, 0, plain.length - 1);
+                int type = plain.length - 1;
+                while (plain[type] == 0) {
+                    type--; // Padding.
+                }
+                transcript.write(plain, 0, type);
             }
             byte[] sofar = transcript.toByteArray();
             byte[] traffic = expand(nextSecret(secret, new byte[KEY_BYTES]), "c ap traffic", hash(sofar), KEY_BYTES);
