@@ -33,6 +33,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 
 - [request-order](request-order.md): which of a connection's requests may run together
 - [fetch-sessions-per-connection](fetch-sessions-per-connection.md): long polls on 150,000 mostly idle partitions
+- [turns-in-a-fetch](turns-in-a-fetch.md): a backlog starved beside a partition with fresh data
+- [where-an-epoch-ends](where-an-epoch-ends.md): truthful leader epochs without a table of them
+- [refusing-a-listing](refusing-a-listing.md): how a stale node says "I don't know"
 - [front-end-memory](front-end-memory.md): whom the front end pauses when memory runs short
 - [producers-that-start-anywhere](producers-that-start-anywhere.md): when a producer needn't start at sequence 0
 - [whose-producers-are-forgotten](whose-producers-are-forgotten.md): sharing the producer table between tenants

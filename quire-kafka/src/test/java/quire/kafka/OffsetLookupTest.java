@@ -6,6 +6,7 @@ import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quire.model.Change;
+import quire.model.Quota;
 import quire.model.Topic;
 
 /** ListOffsets and OffsetForLeaderEpoch. */
@@ -89,6 +92,22 @@ class OffsetLookupTest {
         assertThat(response.topics().find(ORDERS).partitions().getFirst())
                 .extracting("errorCode", "leaderEpoch", "endOffset")
                 .containsExactly((short) 0, epoch, end);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,1,NONE,-1,1", "3,3,NONE,-1,0", "3,1,NONE,2,0", "9,4,NONE,3,0", "3,6,OFFSET_OUT_OF_RANGE,-1,0"})
+    void aFetchThatGivesItsLastEpochIsToldWhereItsHistoryParts(
+            long offset, int epoch, Errors error, long end, int records) {
+        writeInTwoEpochs();
+        var request = Requests.fetch(topic, offset).setMaxWaitMs(0);
+        request.topics().getFirst().partitions().getFirst().setLastFetchedEpoch(epoch);
+
+        var response = client.call(request, FetchResponseData.class);
+
+        assertThat(Requests.firstError(response)).isEqualTo(error);
+        assertThat(Requests.partitions(response).getFirst().divergingEpoch().endOffset())
+                .isEqualTo(end);
+        assertThat(Requests.values(response)).hasSize(records);
     }
 
     @Test
@@ -158,6 +177,31 @@ class OffsetLookupTest {
 
         assertThat(listed()).extracting("offset").containsOnly(0L);
         assertThat(node.broker.diskReads.get()).isLessThan(all.length + 10);
+    }
+
+    @Test
+    void aSearchIsChargedForWhatItInflatesAndATenantDeepInDebtIsRefused() throws IOException {
+        try (var secure = new SecureServer();
+                RawClient acme = secure.connectAs("acme")) {
+            secure.broker.createTopic("acme.orders", 1);
+            secure.setQuotas("acme", Map.of(Quota.BYTES_OUT, 1000L));
+            write(
+                    acme,
+                    "acme.orders",
+                    0,
+                    MemoryRecords.withRecords(Compression.gzip().build(), new SimpleRecord(1000, new byte[5_000_000])));
+            var request = listing(0, 0);
+            request.topics().getFirst().setName("acme.orders");
+
+            acme.send(request, 6);
+            assertThat(SecureServer.errorsIn(acme.receive(ListOffsetsResponseData.class)))
+                    .isEmpty();
+            assertThat(secure.server.accounts().usage("acme").bytesOut()).isGreaterThan(5_000_000);
+
+            acme.send(request, 6);
+            assertThat(SecureServer.errorsIn(acme.receive(ListOffsetsResponseData.class)))
+                    .containsExactly(Errors.LEADER_NOT_AVAILABLE);
+        }
     }
 
     private CompletableFuture<Boolean> startSearchBehindSlowDisk(RawClient asker, int... partitions) {

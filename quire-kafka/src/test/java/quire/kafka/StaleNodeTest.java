@@ -5,7 +5,6 @@ import static quire.kafka.TestServer.await;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
@@ -15,18 +14,12 @@ import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node that no controller answers may have missed changes, so it claims nothing to be complete or current. */
-@Execution(ExecutionMode.CONCURRENT)
 class StaleNodeTest {
     private static final String ORDERS = "shop.orders";
 
@@ -45,19 +38,18 @@ class StaleNodeTest {
         node.close();
     }
 
-    static Stream<ApiMessage> listings() {
-        return Stream.of(
-                new MetadataRequestData().setTopics(null),
-                new DescribeLogDirsRequestData().setTopics(null),
-                new DescribeClusterRequestData());
-    }
+    @Test
+    void aListingIsRefusedByClosingTheConnection() {
+        try (var sizes = new RawClient(node.port);
+                var nodes = new RawClient(node.port)) {
+            client.send(new MetadataRequestData().setTopics(null));
+            sizes.send(new DescribeLogDirsRequestData().setTopics(null));
+            nodes.send(new DescribeClusterRequestData());
 
-    @ParameterizedTest
-    @MethodSource("listings")
-    void aListingIsRefusedByClosingTheConnection(ApiMessage request) {
-        client.send(request);
-
-        assertThat(client.isClosedByServer()).isTrue();
+            assertThat(client.isClosedByServer()).isTrue();
+            assertThat(sizes.isClosedByServer()).isTrue();
+            assertThat(nodes.isClosedByServer()).isTrue();
+        }
     }
 
     @Test

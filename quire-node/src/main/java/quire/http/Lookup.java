@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -60,6 +61,7 @@ final class Lookup {
             @Nullable Long nextOffset,
             @Nullable Long lag) {}
 
+    private final NodeView node;
     private final ClusterState cluster;
 
     private final Map<String, Object> security = new HashMap<>();
@@ -75,21 +77,24 @@ final class Lookup {
             security.putAll(
                     Map.of("ssl.truststore.type", "PEM", "ssl.truststore.certificates", tls.trustedByClients()));
         }
+        this.node = node;
         this.cluster = node.broker().cluster();
     }
 
     /** Names begin with their tenant, so "acme." finds that tenant with its topics and groups. */
     Matches search(String text) {
-        Collection<GroupListing> groups =
-                withAdmin(admin -> answer(admin.listGroups().valid()).orElse(List.of()));
+        Catalog catalog = node.syncedCatalog();
+        Collection<GroupListing> groups = withAdmin(admin -> answer(
+                        admin.listGroups().all())
+                .orElseThrow(() -> new ApiException(ApiException.UNAVAILABLE, "not every node listed its groups")));
         Stream<String> tenants = Stream.concat(
-                        cluster.catalog().topics().stream().map(Topic::tenant),
-                        cluster.catalog().tenants().all().stream().map(Tenant::name))
+                        catalog.topics().stream().map(Topic::tenant),
+                        catalog.tenants().all().stream().map(Tenant::name))
                 .filter(name -> !name.equals(Tenant.DEFAULTS) && !name.equals(Topic.GROUPS))
                 .distinct();
         return new Matches(
                 best(tenants.filter(name -> (name + ".").contains(text)), text.replace(".", "")),
-                best(cluster.catalog().topics().stream().map(Topic::name), text),
+                best(catalog.topics().stream().map(Topic::name), text),
                 best(groups.stream().map(GroupListing::groupId), text));
     }
 
@@ -102,7 +107,7 @@ final class Lookup {
     }
 
     TopicReport topic(String name) {
-        Topic topic = cluster.catalog().topic(name);
+        Topic topic = node.syncedCatalog().topic(name);
         if (topic == null) {
             throw new ApiException(ApiException.NOT_FOUND, "there is no topic " + name);
         }
@@ -139,7 +144,8 @@ final class Lookup {
             for (TopicPartition each : shown) {
                 long offset = Objects.requireNonNull(committed.get(each)).offset();
                 Long end = ends.get(each);
-                Long lag = end == null ? null : Math.max(0, end - Math.max(offset, starts.getOrDefault(each, 0L)));
+                Long start = starts.get(each);
+                Long lag = end == null || start == null ? null : Math.max(0, end - Math.max(offset, start));
                 positions.add(new Position(each.topic(), each.partition(), offset, end, lag));
             }
             return new GroupReport(name, committed.size(), positions);

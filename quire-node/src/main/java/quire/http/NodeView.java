@@ -9,6 +9,7 @@ import quire.broker.BrokerStatus;
 import quire.kafka.KafkaStats;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
+import quire.model.Catalog;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.storage.StoreStats;
@@ -16,6 +17,14 @@ import quire.storage.StoreStats;
 /** What the HTTP port may know of its node, and do to it. Any thread may call it, and no call blocks for long. */
 public interface NodeView {
     Broker broker();
+
+    /** For an answer that lists things, or says that one is missing. It may wait a second, so not for the port's thread. */
+    default Catalog syncedCatalog() {
+        if (!broker().sync().join()) {
+            throw new ApiException(ApiException.UNAVAILABLE, "no controller answered; see `quire status`");
+        }
+        return broker().cluster().catalog();
+    }
 
     CompletableFuture<BrokerStatus> status();
 

@@ -22,7 +22,7 @@ record TenantRoutes(NodeView node, Orders orders) {
     private static final SecureRandom SALTS = new SecureRandom();
 
     Response list() {
-        Catalog catalog = syncedCatalog();
+        Catalog catalog = node.syncedCatalog();
         return Response.json(catalog.tenants().all().stream()
                 .map(Tenant::name)
                 .filter(name -> !name.equals(Tenant.DEFAULTS))
@@ -32,7 +32,7 @@ record TenantRoutes(NodeView node, Orders orders) {
     }
 
     Response describe(Request request) {
-        return Response.json(TenantReport.of(request.text("name"), syncedCatalog()));
+        return Response.json(TenantReport.of(request.text("name"), node.syncedCatalog()));
     }
 
     Response usage(Request request) {
@@ -63,7 +63,7 @@ record TenantRoutes(NodeView node, Orders orders) {
     /** The controller can't tell a misspelt login from a repeated request, and would call both a success. */
     AdminCommand revoke(Request request) {
         String name = request.text("name");
-        if (syncedCatalog().tenants().login(name) == null) {
+        if (node.syncedCatalog().tenants().login(name) == null) {
             throw new ApiException(ApiException.NOT_FOUND, "there is no login " + name);
         }
         return new TenantCommand.Revoke(name);
@@ -71,7 +71,7 @@ record TenantRoutes(NodeView node, Orders orders) {
 
     AdminCommand delete(Request request) {
         return new TenantCommand.Delete(
-                TenantReport.of(request.text("name"), syncedCatalog()).name(), request.has("with-topics"));
+                TenantReport.of(request.text("name"), node.syncedCatalog()).name(), request.has("with-topics"));
     }
 
     static AdminCommand setQuotas(Request request) {
@@ -110,12 +110,5 @@ record TenantRoutes(NodeView node, Orders orders) {
 
     private static String nameOf(TenantReport.Wanted wanted) {
         return Objects.toString(wanted.name(), "");
-    }
-
-    private Catalog syncedCatalog() {
-        if (!node.broker().sync().join()) {
-            throw new ApiException(ApiException.UNAVAILABLE, "no controller answered; see `quire status`");
-        }
-        return node.broker().cluster().catalog();
     }
 }

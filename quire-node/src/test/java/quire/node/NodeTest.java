@@ -6,6 +6,10 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +32,23 @@ class NodeTest {
 
             assertThat(isFree(address)).isTrue();
             assertThat(peer.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void aNodeThatHearsNoControllerDoesNotSayThatATopicIsMissing(@TempDir Path data) throws Exception {
+        Address address = freeAddress();
+        var absent = NodeConfig.parseControllers("1@127.0.0.1:1,2@127.0.0.1:5,3@127.0.0.1:9");
+        Node node = Node.start(new NodeConfig(4, data, address, absent, Settings.DEFAULTS));
+        URI topic = URI.create("http://%s:%d/api/topic?name=shop.orders".formatted(HOST, address.httpPort()));
+
+        try (var http = HttpClient.newHttpClient()) {
+            var response = http.send(HttpRequest.newBuilder(topic).build(), HttpResponse.BodyHandlers.ofString());
+
+            assertThat(response.statusCode()).isEqualTo(503);
+            assertThat(response.body()).contains("no controller answered");
+        } finally {
+            node.stop();
         }
     }
 

@@ -70,6 +70,7 @@ final class Clients {
             partition.readVia(node, offset, (int) world.between(1, 20_000));
         } else if (dice < 99) {
             partition.latestOffsetVia(node);
+            partition.epochEndVia(node, led.epoch() - (99 - dice) % led.epoch());
         } else {
             partition.trimVia(node, offset);
         }

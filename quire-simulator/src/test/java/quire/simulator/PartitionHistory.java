@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import quire.broker.AppendResult;
+import quire.broker.EpochEnd;
 import quire.broker.Outcome;
 import quire.model.Batches;
 import quire.model.Topic;
@@ -130,6 +131,29 @@ final class PartitionHistory {
             if (!isThere) {
                 throw world.violation("%s was acknowledged, but isn't committed at %d", attempt, result.baseOffset());
             }
+        }
+    }
+
+    /** The epoch of the committed message at an offset, or -1 if there is none yet. */
+    int epochAt(long offset) {
+        return offset < 0 || offset >= nextOffset
+                ? -1
+                : Batches.leaderEpoch(batches.floorEntry(offset).getValue().bytes());
+    }
+
+    /**
+     * A consumer is sent back exactly if it has passed a message of a later epoch than it says.
+     *
+     * @param end the partition's end on that node when it was asked
+     */
+    void checkEpochEnd(SimulatedNode node, int epoch, EpochEnd answer, long end) {
+        long offset = answer.offset();
+        boolean isEarly = offset < end && epochAt(offset) <= epoch;
+        boolean isLate = offset > nextOffset || (offset > startOffset && epochAt(offset - 1) > epoch);
+        boolean namesWrongEpoch =
+                answer.epoch() != epoch && (answer.epoch() > epoch || answer.epoch() != epochAt(offset - 1));
+        if (isEarly || isLate || namesWrongEpoch) {
+            throw world.violation("%s said that epoch %d of %s has %s", node, epoch, partition, answer);
         }
     }
 

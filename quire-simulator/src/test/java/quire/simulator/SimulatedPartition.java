@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
+import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.CommittedBatch;
@@ -225,7 +226,24 @@ public final class SimulatedPartition {
                         "%s gave a stale or uncommitted answer: %s has %d..%d, not %d..%d",
                         node, this, startBefore, nextBefore, start, next);
             }
+            int startEpoch = start < next ? history.epochAt(start) : led.epoch();
+            if (keepsPromises() && confirmed && !isDeleted() && led.startEpoch(id()) != startEpoch) {
+                throw world.violation(
+                        "%s said that %s starts in epoch %d, not %d", node, this, led.startEpoch(id()), startEpoch);
+            }
             return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
+        });
+    }
+
+    /** Asks a node that claims to lead where an epoch up to its own ends. Fails if the index is damaged there. */
+    public CompletableFuture<EpochEnd> epochEndVia(SimulatedNode node, int epoch) {
+        LedJournal led = requireNonNull(ledBy(node));
+        long end = led.nextOffset(id());
+        return led.findEpochEnd(lastKnownTopic, index, epoch).thenApply(answer -> {
+            if (keepsPromises() && !isDeleted() && ledBy(node) == led) {
+                history.checkEpochEnd(node, epoch, answer, end);
+            }
+            return answer;
         });
     }
 

@@ -15,6 +15,10 @@ final class Cursor {
     long offset;
     int maxBytes;
     int leaderEpoch;
+    /** That of the message before its offset, or negative if the client doesn't say. */
+    int lastFetchedEpoch;
+    /** The leader epoch in which that was found to agree with the partition, or 0. */
+    int checkedInEpoch;
 
     /** What the client last heard. An incremental reply leaves out a partition that has nothing to add. */
     long toldStartOffset = NEVER_TOLD;

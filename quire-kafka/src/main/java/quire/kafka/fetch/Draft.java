@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
@@ -30,6 +31,7 @@ final class Draft {
     private final List<Portion> doubtful = new ArrayList<>(0);
 
     private final List<Cursor> early = new ArrayList<>(0);
+    private @Nullable DivergenceChecks checks;
     private boolean refusesAny;
 
     /** @param full whether the reply must list every partition, rather than only those with news */
@@ -63,7 +65,7 @@ final class Draft {
     }
 
     private void examine(Cursor cursor) {
-        if (cursor.portion != null && cursor.portion.error != Errors.NONE) {
+        if (cursor.portion != null && cursor.portion.isRefused()) {
             return;
         }
         if (cursor.leaderInDoubt) {
@@ -103,13 +105,18 @@ final class Draft {
         long start = here.startOffset();
         long next = here.nextOffset();
         boolean noNews = cursor.offset == next && next == cursor.toldNextOffset && start == cursor.toldStartOffset;
-        if (noNews && !full && cursor.portion == null) {
+        boolean needsCheck = cursor.lastFetchedEpoch >= 0
+                && cursor.checkedInEpoch != here.journal().epoch();
+        if (noNews && !full && cursor.portion == null && !needsCheck) {
             return;
         }
         Portion portion = portionOf(cursor);
         portion.startOffset = start;
         portion.nextOffset = next;
-        if (portion.readOffset < start || portion.readOffset > next) {
+        if (needsCheck) {
+            checks = checks == null ? new DivergenceChecks(session.directory) : checks;
+            checks.add(portion, here);
+        } else if (portion.readOffset < start || portion.readOffset > next) {
             doubtful.add(portion);
         } else if (portion.readOffset < next) {
             harvest.gather(portion, here);
@@ -151,6 +158,27 @@ final class Draft {
                     session.directory.isStillHere(here) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER);
         } else {
             session.enqueue(portion.cursor);
+        }
+    }
+
+    /** Null unless some are waiting. Nothing may be examined until all have been given to {@link #settleChecks}. */
+    @Nullable
+    DivergenceChecks waitingChecks() {
+        return checks == null || checks.isEmpty() ? null : checks;
+    }
+
+    void settleChecks(List<DivergenceChecks.Result> results) {
+        for (var result : results) {
+            Portion portion = result.portion();
+            if (result.error() != Errors.NONE) {
+                fail(portion, result.error());
+            } else if (result.divergence() != null) {
+                portion.divergence = result.divergence();
+                refusesAny = true;
+            } else {
+                portion.cursor.checkedInEpoch = result.leaderEpoch();
+                session.enqueue(portion.cursor);
+            }
         }
     }
 
@@ -205,7 +233,7 @@ final class Draft {
             Cursor cursor = portion.cursor;
             cursor.toldStartOffset = portion.startOffset;
             cursor.toldNextOffset = portion.nextOffset;
-            if (portion.records == null && portion.error == Errors.NONE && portion.nextOffset != cursor.offset) {
+            if (portion.records == null && !portion.isRefused() && portion.nextOffset != cursor.offset) {
                 cursor.timesPassedOver += harvest.isStarved() ? 0 : 1;
                 session.enqueue(cursor);
             } else {
@@ -213,7 +241,7 @@ final class Draft {
             }
         }
         for (Portion portion : portions) {
-            if (portion.records != null || portion.error != Errors.NONE) {
+            if (portion.records != null || portion.isRefused()) {
                 session.enqueue(portion.cursor);
             }
         }

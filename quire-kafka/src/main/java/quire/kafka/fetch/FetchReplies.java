@@ -7,6 +7,7 @@ import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import quire.broker.EpochEnd;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.PartitionRef;
 import quire.model.NodeInfo;
@@ -32,6 +33,9 @@ final class FetchReplies {
             previous = partition;
             PartitionData data = describe(portion, version);
             response.responses().getLast().partitions().add(data);
+            if (portion.divergence instanceof EpochEnd(int epoch, long offset)) {
+                data.divergingEpoch().setEpoch(epoch).setEndOffset(offset);
+            }
             if (portion.error != Errors.NONE && version >= FIRST_VERSION_WITH_HINTS) {
                 addHint(portion, data, response, directory);
             }

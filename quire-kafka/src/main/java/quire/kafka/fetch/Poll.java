@@ -115,9 +115,13 @@ final class Poll implements Runnable {
 
     private void look() {
         become(State.LOOKING);
-        draft.examineQueuedCursors();
+        if (draft.waitingChecks() == null) {
+            draft.examineQueuedCursors();
+        }
         due |= draft.refusesAny();
-        if (draft.hasDoubts()) {
+        if (draft.waitingChecks() instanceof DivergenceChecks checks) {
+            await(checks.runSome(), loop, draft::settleChecks);
+        } else if (draft.hasDoubts()) {
             await(draft.askAboutDoubts(loop), loop, draft::settleDoubts);
         } else if (harvest.needsDisk()) {
             await(harvest.readFromDisk(), loop::executeBulk, reads -> due |= harvest.accept(reads));

@@ -3,6 +3,7 @@ package quire.kafka.fetch;
 import io.netty.buffer.ByteBuf;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import quire.broker.EpochEnd;
 import quire.kafka.net.PooledRecords;
 
 /** What one reply will say of one partition. */
@@ -21,12 +22,20 @@ final class Portion {
     /** Waiting for a read from disk: its own, or that of a partition ahead of it. */
     boolean isDeferred;
 
+    /** Set if the {@link DivergenceChecks} found that the client has read what is no longer there. */
+    @Nullable
+    EpochEnd divergence;
+
     @Nullable
     PooledRecords records;
 
     Portion(Cursor cursor) {
         this.cursor = cursor;
         readOffset = cursor.offset;
+    }
+
+    boolean isRefused() {
+        return error != Errors.NONE || divergence != null;
     }
 
     int sizeBytes() {

@@ -170,7 +170,9 @@ final class Session implements Endpoint {
                     cursor = new Cursor(this, partition);
                     cursors.put(partition, cursor);
                 }
-                if (cursor.offset != wanted.fetchOffset()) {
+                if (cursor.offset != wanted.fetchOffset() || cursor.lastFetchedEpoch != wanted.lastFetchedEpoch()) {
+                    cursor.lastFetchedEpoch = wanted.lastFetchedEpoch();
+                    cursor.checkedInEpoch = 0;
                     cursor.offset = wanted.fetchOffset();
                     cursor.timesPassedOver = 0;
                 }

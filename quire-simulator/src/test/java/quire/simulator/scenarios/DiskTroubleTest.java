@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.Damage;
+import quire.broker.EpochEnd;
 import quire.broker.Outcome;
 import quire.model.AdminCommand;
 import quire.model.Message;
@@ -158,6 +159,7 @@ class DiskTroubleTest extends OneJournalStory {
     @Test
     void damageInTheOnlyCopyStopsTheJournalUntilAnOperatorGivesUpWhatLiesBeforeIt() {
         var written = orders.fill(100);
+        int epoch = orders.row().epoch();
         b.wipeDisk();
         c.wipeDisk();
         a.damageDisk(DiskTroubleTest::flipOldBatch);
@@ -172,6 +174,8 @@ class DiskTroubleTest extends OneJournalStory {
         assertThat(orders.produce("paid").awaitAcknowledged()).isEqualTo(100);
         long start = requireNonNull(orders.ledBy(a)).startOffset(orders.id());
         assertThat(start).isBetween(1L, 30L);
+        assertThat(requireNonNull(orders.ledBy(a)).startEpoch(orders.id())).isEqualTo(epoch);
+        assertThat(cluster.await(orders.epochEndVia(a, epoch))).isEqualTo(new EpochEnd(epoch, 100));
         assertThat(cluster.await(orders.readVia(a, start, 1 << 20)))
                 .startsWith(written.subList((int) start, 100).toArray(String[]::new));
     }
