@@ -27,3 +27,8 @@ when the library adds it to the time, so it is capped.
 
 **Not changed.** The `consumer` protocol counts an offset's week from its last commit, where `classic` counts from when
 the group became empty. That is Kafka's rule, and [clients.md](../docs/clients.md) now says so.
+
+**The wall clock's other uses.** A search found one more that decided anything, apart from certificates. A starting node
+flushes the files that changed in the last half hour ([files-found-at-start.md](files-found-at-start.md)), and would have
+skipped a fresh copy if the clock had jumped ahead since. It now counts back from the newest file. A jump in the middle of
+the copying would still hide the files that were copied before it.

@@ -28,9 +28,11 @@ final class GroupAdminApis {
     private static final int FRAME_BYTES = 2 << 20;
 
     private final Coordinator coordinator;
+    private final ShardCoverage coverage;
 
-    GroupAdminApis(Coordinator coordinator) {
+    GroupAdminApis(Coordinator coordinator, ShardCoverage coverage) {
         this.coordinator = coordinator;
+        this.coverage = coverage;
     }
 
     List<ApiHandler> handlers() {
@@ -46,8 +48,9 @@ final class GroupAdminApis {
     }
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
-        return coordinator.askAll(
-                library -> library.listGroups(caller(context), request), new ListGroupsResponseData());
+        return coverage.confirm(context.executor())
+                .thenCompose(_ -> coordinator.askAll(
+                        library -> library.listGroups(caller(context), request), new ListGroupsResponseData()));
     }
 
     private CompletableFuture<DescribeGroupsResponseData> describe(

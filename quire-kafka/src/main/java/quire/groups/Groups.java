@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import quire.broker.Broker;
 import quire.kafka.ApiHandler;
+import quire.kafka.cluster.Directory;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
@@ -22,7 +23,7 @@ public final class Groups implements AutoCloseable {
                                 new OffsetFetchApi(broker, coordinator).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
                         new MembershipApis(coordinator).handlers(),
-                        new GroupAdminApis(coordinator).handlers())
+                        new GroupAdminApis(coordinator, new ShardCoverage(new Directory(broker))).handlers())
                 .flatMap(List::stream)
                 .toList();
     }

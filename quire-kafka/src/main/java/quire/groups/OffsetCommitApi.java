@@ -16,6 +16,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
 import quire.broker.Broker;
 import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
@@ -49,24 +50,40 @@ final class OffsetCommitApi {
                     OffsetCommitRequest.getErrorResponse(request, Errors.KAFKA_STORAGE_ERROR));
         }
         request.setRetentionTimeMs(Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
-        List<Unknown> unknown = takeOutUnknown(request, context.caller());
-        CompletableFuture<OffsetCommitResponseData> committed = coordinator
+        return coordinator
                 .ask(
                         context.caller(),
                         request.groupId(),
-                        library -> library.commitOffsets(caller(context), request, BufferSupplier.NO_CACHING),
+                        library -> commitKnown(library, context, request),
                         OffsetCommitApi::wasWritten)
                 .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(request, Errors.forException(failure)));
-        return unknown.isEmpty()
-                ? committed
-                : committed.thenCombine(
-                        broker.sync(), (response, synced) -> refuse(unknown, synced, response, context.caller()));
     }
 
-    /** Leaves in the request only partitions that the catalog has, with both the name and the id of their topics. */
-    private List<Unknown> takeOutUnknown(OffsetCommitRequestData request, Caller caller) {
+    /**
+     * Topics are looked up here, where the shard's requests pass one at a time. Otherwise a commit to a deleted topic could
+     * fall behind one to the next topic of that name, and replace it.
+     */
+    private CompletableFuture<OffsetCommitResponseData> commitKnown(
+            GroupCoordinator library, RequestContext context, OffsetCommitRequestData request) {
         List<Unknown> unknown = new ArrayList<>();
-        for (OffsetCommitRequestTopic asked : request.topics()) {
+        OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
+        // The library would make a group even for a commit of nothing.
+        CompletableFuture<OffsetCommitResponseData> committed = known.topics().isEmpty()
+                ? CompletableFuture.completedFuture(new OffsetCommitResponseData())
+                : library.commitOffsets(caller(context), known, BufferSupplier.NO_CACHING);
+        return unknown.isEmpty()
+                ? committed
+                : committed.thenCombineAsync(
+                        broker.sync(),
+                        (response, synced) -> refuse(unknown, synced, response, context.caller()),
+                        context.executor());
+    }
+
+    /** A copy with only the partitions that the catalog has, and with both the name and the id of their topics. */
+    private OffsetCommitRequestData withoutUnknown(
+            OffsetCommitRequestData request, Caller caller, List<Unknown> unknown) {
+        OffsetCommitRequestData known = request.duplicate();
+        for (OffsetCommitRequestTopic asked : known.topics()) {
             TopicRef ref = new TopicRef(asked.name(), asked.topicId());
             Topic topic = ref.in(broker.cluster().catalog(), caller);
             asked.partitions()
@@ -76,8 +93,8 @@ final class OffsetCommitApi {
                 asked.setName(topic.name()).setTopicId(TopicIds.of(topic));
             }
         }
-        request.topics().removeIf(asked -> asked.partitions().isEmpty());
-        return unknown;
+        known.topics().removeIf(asked -> asked.partitions().isEmpty());
+        return known;
     }
 
     private static boolean wasWritten(OffsetCommitResponseData response) {

@@ -211,6 +211,26 @@ class CommittedOffsetsTest {
         }
     }
 
+    @Test
+    void aSlowCommitToADeletedTopicDoesNotEraseTheOffsetOfTheNextOneOfItsName() {
+        Thread committer = Thread.currentThread();
+        for (int step = 1; step <= 5; step++) {
+            AtomicInteger stepsLeft = new AtomicInteger(step);
+            broker.beforeMetadataIsRead = () -> {
+                if (Thread.currentThread() == committer && stepsLeft.decrementAndGet() == 0) {
+                    groups.recreateTopic();
+                    groups.commit(6);
+                }
+            };
+
+            groups.commit(5);
+
+            assertThat(groups.committedOffset())
+                    .as("overtaken at step %d", step)
+                    .isIn(5L, 6L);
+        }
+    }
+
     private List<Long> offsetsOf(String topic) {
         return groups.fetch(null).topics().stream()
                 .filter(each -> each.name().equals(topic))

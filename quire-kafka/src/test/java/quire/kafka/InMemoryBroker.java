@@ -67,6 +67,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public volatile CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
     /** What {@link LedJournal#confirm} answers. */
     public volatile CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
+    /** Runs at each call of {@link #cluster}, so that a test can make something happen halfway through a request. */
+    public volatile Runnable beforeMetadataIsRead = () -> {};
     /** Makes every read take the path that a backlog takes. */
     public volatile boolean readsFromDisk;
     /** Reads from disk wait for this. */
@@ -199,6 +201,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public ClusterState cluster() {
+        beforeMetadataIsRead.run();
         return cluster;
     }
 

@@ -12,12 +12,12 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 
 /**
  * Flushes what a starting node finds in its data folder. If that was only just copied there, from a backup or another
@@ -29,6 +29,8 @@ final class FoundFiles {
 
     /** A device serves the flushes that arrive together with one. */
     private static final int THREADS = 8;
+
+    private record Found(Path path, boolean isFolder, Instant changed) {}
 
     private record Flush(Path path) implements Callable<Path> {
         @Override
@@ -46,7 +48,7 @@ final class FoundFiles {
     static void flush(Path data) throws IOException {
         List<Future<Path>> flushes = new ArrayList<>();
         try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            visit(data, Instant.now().minus(RECENT), path -> flushes.add(threads.submit(new Flush(path))));
+            possiblyUnflushed(data, Instant.now()).forEach(path -> flushes.add(threads.submit(new Flush(path))));
         } catch (NoSuchFileException inUse) {
             // Files vanish only if another node has the folder, which opening the store will report.
         }
@@ -57,24 +59,44 @@ final class FoundFiles {
         }
     }
 
-    private static void visit(Path path, Instant since, Consumer<Path> ifChanged) throws IOException {
+    /**
+     * The clock may have jumped ahead since a copy was made, as it can soon after a machine boots. So "recent" is counted
+     * back from the last change to any file, unless the clock is earlier still.
+     */
+    static List<Path> possiblyUnflushed(Path data, Instant now) throws IOException {
+        List<Found> found = new ArrayList<>();
+        visit(data, found);
+        Instant since = found.stream()
+                .filter(each -> !each.isFolder())
+                .map(Found::changed)
+                .max(Comparator.naturalOrder())
+                .filter(now::isAfter)
+                .orElse(now)
+                .minus(RECENT);
+        return found.stream()
+                .filter(each -> each.changed().isAfter(since))
+                .map(Found::path)
+                .toList();
+    }
+
+    private static void visit(Path path, List<Found> found) throws IOException {
         // Such as a folder that has yet to be made, or lost+found.
         if (!Files.isReadable(path)) {
             return;
         }
-        if (Files.isDirectory(path)) {
+        boolean isFolder = Files.isDirectory(path);
+        if (isFolder) {
             try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
                 for (Path child : children) {
-                    visit(child, since, ifChanged);
+                    visit(child, found);
                 }
             }
         } else if (!Files.isRegularFile(path)) {
             return;
         }
         // A copy can keep a file's time of modification, but not that of its last change.
-        if (Files.getAttribute(path, "unix:ctime") instanceof FileTime changed
-                && changed.toInstant().isAfter(since)) {
-            ifChanged.accept(path);
+        if (Files.getAttribute(path, "unix:ctime") instanceof FileTime changed) {
+            found.add(new Found(path, isFolder, changed.toInstant()));
         }
     }
 }

@@ -1,0 +1,83 @@
+package quire.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.groups.GroupsFixture.GROUP;
+import static quire.groups.GroupsFixture.TOPIC;
+import static quire.groups.GroupsFixture.eventually;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.kafka.InMemoryBroker;
+import quire.model.JournalRow;
+
+/** A client adds up all the nodes' listings, so a group that no node lists seems not to exist. */
+class GroupListingTest {
+    private final GroupsFixture groups = GroupsFixture.inUse();
+    private final InMemoryBroker broker = groups.broker;
+
+    @AfterEach
+    void close() {
+        groups.close();
+    }
+
+    @Test
+    void noNodeListsWhileAShardHasNoCoordinator() {
+        groups.commit(5);
+        groups.loseLeadership();
+        assertThat(listed()).as("the other node lists it").isEmpty();
+
+        broker.setLeader(groups.journal(), JournalRow.NOBODY);
+        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+
+        groups.regainLeadership();
+        assertThat(listed()).containsExactly(GROUP);
+    }
+
+    @Test
+    void aNodeThatHasYetToHearOfItsElectionDoesNotLeaveTheShardOut() {
+        groups.commit(5);
+        groups.loseLeadership();
+        listed();
+        broker.synced = new CompletableFuture<>();
+
+        CompletableFuture<ListGroupsResponseData> listing = tryList();
+        broker.elect(groups.journal());
+        broker.synced.complete(true);
+
+        assertThat(listing.join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    @Test
+    void aNodeThatHearsNoControllerListsNothing() {
+        listed();
+        broker.synced = CompletableFuture.completedFuture(false);
+
+        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    @Test
+    void aCommitThatNamesOnlyUnknownPartitionsMakesNoGroup() {
+        assertThat(groups.tryCommit("acme.never", 1, 1).join()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        String neighbour = groups.neighbour("acme");
+        groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(neighbour), 9);
+
+        assertThat(listed()).containsExactly(neighbour);
+    }
+
+    private CompletableFuture<ListGroupsResponseData> tryList() {
+        return groups.<ListGroupsResponseData>send(new ListGroupsRequestData(), 5)
+                .exceptionally(failure -> new ListGroupsResponseData()
+                        .setErrorCode(Errors.forException(failure).code()));
+    }
+
+    private List<String> listed() {
+        return eventually(() -> tryList().join(), response -> response.errorCode() == 0).groups().stream()
+                .map(group -> group.groupId())
+                .toList();
+    }
+}
