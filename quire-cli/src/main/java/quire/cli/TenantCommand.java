@@ -27,9 +27,15 @@ import quire.security.Verifier;
             TenantCommand.Revoke.class,
             TenantCommand.SetQuotas.class,
             TenantUsageCommand.class,
+            TenantSuspensionCommands.Suspend.class,
+            TenantSuspensionCommands.Resume.class,
             TenantCommand.Delete.class
         })
 final class TenantCommand {
+    private static String stateOf(TenantReport tenant) {
+        return tenant.suspended() ? "suspended" : "active";
+    }
+
     abstract static class Verb implements Callable<Integer> {
         @Mixin
         ClusterApi api;
@@ -81,8 +87,9 @@ final class TenantCommand {
         void run(TenantClient tenants) throws IOException {
             List<TenantReport> all = tenants.list();
             output.print(all, () -> {
-                var table = new Table("TENANT", "TOPICS", "PARTITIONS", "LOGINS");
-                all.forEach(tenant -> table.row(tenant.name(), tenant.topics(), tenant.partitions(), tenant.logins()));
+                var table = new Table("TENANT", "TOPICS", "PARTITIONS", "LOGINS", "STATE");
+                all.forEach(tenant -> table.row(
+                        tenant.name(), tenant.topics(), tenant.partitions(), tenant.logins(), stateOf(tenant)));
                 return table;
             });
         }
@@ -110,9 +117,10 @@ final class TenantCommand {
                             Objects.toString(tenant.quotas().get(quota.key()), "unlimited"),
                             quota.isForCluster() ? "cluster" : "node");
                 }
-                return "Tenant:     %s\nLogins:     %s\nTopics:     %d\nPartitions: %d\n\n%s"
+                return "Tenant:     %s\nState:      %s\nLogins:     %s\nTopics:     %d\nPartitions: %d\n\n%s"
                         .formatted(
                                 tenant.name(),
+                                stateOf(tenant),
                                 String.join(", ", tenant.logins()),
                                 tenant.topics(),
                                 tenant.partitions(),
@@ -173,7 +181,7 @@ final class TenantCommand {
                 arity = "1..*",
                 paramLabel = "QUOTA=LIMIT",
                 description =
-                        "bytes-in, bytes-out and requests (each a second), partitions, groups, connections, stored-bytes.")
+                        "bytes-in, bytes-out and requests (each a second), partitions, groups, connections, stored-bytes, retention-ms.")
         Map<String, String> limits = new LinkedHashMap<>();
 
         @Override

@@ -16,6 +16,7 @@ import quire.model.Entry;
 import quire.model.JournalRow;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.Tenant;
 import quire.model.Topic;
 import quire.model.Topology;
 import quire.storage.Replica;
@@ -95,14 +96,28 @@ final class Journals implements Store.Listener, ClusterState.Observer {
     @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
         if (before != null) {
-            for (int index = 0; index < before.partitionCount(); index++) {
-                HostedJournal journal = hosted.get(before.journalOf(index));
-                if (journal != null) {
-                    journal.retention().reconsider(before.partitionId(index));
-                }
-            }
+            reconsiderRetention(before);
         }
         node.listeners().topicChanged(before, after);
+    }
+
+    /** A change of the default visits every partition here, once, since any of them may now be due sooner. */
+    @Override
+    public void retentionCapChanged(String tenant) {
+        if (tenant.equals(Tenant.DEFAULTS)) {
+            hosted.values().forEach(journal -> journal.retention().rescheduleAll());
+        } else {
+            node.cluster().catalog().topicsOf(tenant).forEach(this::reconsiderRetention);
+        }
+    }
+
+    private void reconsiderRetention(Topic topic) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            HostedJournal journal = hosted.get(topic.journalOf(index));
+            if (journal != null) {
+                journal.retention().reconsider(topic.partitionId(index));
+            }
+        }
     }
 
     @Override

@@ -13,6 +13,8 @@ public enum Outcome {
     DISK_FULL,
     /** The tenant stores all that its quota allows. Nothing was appended. */
     OVER_QUOTA,
+    /** An operator has suspended the tenant. Nothing was appended. */
+    SUSPENDED,
     /** The topic has been deleted. Nothing was appended. */
     DELETED,
     OUT_OF_ORDER_SEQUENCE,

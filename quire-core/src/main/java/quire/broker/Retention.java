@@ -34,6 +34,10 @@ final class Retention {
         this.clock = clock;
         this.node = node;
         this.producerExpiry = new ProducerExpiry(replica, node);
+        rescheduleAll();
+    }
+
+    void rescheduleAll() {
         replica.state().partitions().forEach(this::reschedule);
     }
 
@@ -74,7 +78,7 @@ final class Retention {
         if (limit >= 0 && partition.retainedBytes() - limit > limit / 16 && partition.isWorthTrimming()) {
             return 0;
         }
-        long age = topic.retentionMillis();
+        long age = node.cluster().catalog().tenants().retentionMillis(topic);
         return age < 0 || age > NEVER / 4
                 ? NEVER
                 : partition.oldestMillis() + age + Math.max(RECHECK_MILLIS / 4, age / 32);
@@ -133,7 +137,8 @@ final class Retention {
     }
 
     private Cut cutByLimits(Partition partition, Topic topic, long now) {
-        long oldestKept = topic.retentionMillis() < 0 ? Long.MIN_VALUE : now - topic.retentionMillis();
+        long age = node.cluster().catalog().tenants().retentionMillis(topic);
+        long oldestKept = age < 0 ? Long.MIN_VALUE : now - age;
         long bytesDropped = topic.retentionBytes() < 0 ? 0 : partition.bytesEver() - topic.retentionBytes();
         return new Cut(partition.startOffset(), oldestKept, bytesDropped, everythingOf(partition));
     }

@@ -11,11 +11,13 @@ import quire.broker.capacity.TenantBytes;
 import quire.model.ClusterState;
 import quire.model.Headroom;
 import quire.model.Network;
+import quire.model.Tenants;
 import quire.model.Topic;
 import quire.partition.JournalState;
 
 /** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
 final class SpaceAdmission {
+    private final Tenants tenants;
     private final StoredBytesCensus census;
     private final StoredBytesQuota quota;
     private final QuietReserve reserve;
@@ -27,6 +29,7 @@ final class SpaceAdmission {
             Network network,
             LongSupplier requestIds) {
         TenantBytes local = new TenantBytes(cluster.catalog(), inSync);
+        this.tenants = cluster.catalog().tenants();
         this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
         this.quota = new StoredBytesQuota(cluster, local, census);
         this.reserve = new QuietReserve(local);
@@ -38,6 +41,9 @@ final class SpaceAdmission {
 
         if (tenant.equals(Topic.GROUPS)) {
             return headroom == Headroom.EXHAUSTED ? Outcome.DISK_FULL : Outcome.OK;
+        }
+        if (tenants.isSuspended(tenant)) {
+            return Outcome.SUSPENDED;
         }
         if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
             return Outcome.DISK_FULL;

@@ -41,7 +41,9 @@ final class TenantEditor {
             case TenantCommand.Delete(String name, boolean withTopics) -> delete(name, withTopics);
             case TenantCommand.PutLogin(Login login) -> edit(login.tenant(), tenant -> tenant.with(login));
             case TenantCommand.Revoke(String login) -> edit(Login.tenantOf(login), tenant -> tenant.without(login));
-            case TenantCommand.SetQuotas(String name, var limits) -> setQuotas(name, limits);
+            case TenantCommand.SetQuotas(String name, var limits) -> editOrAdopt(name, row -> withLimits(row, limits));
+            case TenantCommand.SetSuspended(String name, boolean suspended) ->
+                Tenant.isLegalName(name) ? editOrAdopt(name, row -> row.withSuspension(suspended)) : notFound(name);
         };
     }
 
@@ -93,7 +95,7 @@ final class TenantEditor {
     }
 
     /** A tenant that so far exists only in its topics' names gets a row. */
-    private AdminResult setQuotas(String name, Map<Quota, Long> limits) {
+    private AdminResult editOrAdopt(String name, UnaryOperator<Tenant> change) {
         Tenant tenant = current(name);
         if (tenant == null
                 && !name.equals(Tenant.DEFAULTS)
@@ -101,10 +103,14 @@ final class TenantEditor {
             return notFound(name);
         }
         Tenant row = tenant != null ? tenant : new Tenant(name, List.of(), Map.of()).withId(idOf(name));
+        return put(change.apply(row));
+    }
+
+    private static Tenant withLimits(Tenant row, Map<Quota, Long> limits) {
         Map<Quota, Long> quotas = new HashMap<>(row.quotas());
         quotas.putAll(limits);
         quotas.values().removeIf(limit -> limit < 0);
-        return put(row.withQuotas(quotas));
+        return row.withQuotas(quotas);
     }
 
     private AdminResult edit(String name, UnaryOperator<Tenant> change) {

@@ -164,7 +164,7 @@ public final class Catalog {
         }
         // Between the two, so that no tenant is ever seen beside a topic of another tenant of its name.
         tenants.advanceTo(
-                Stream.concat(listed.stream(), leftOut.tenants().stream()).toList());
+                Stream.concat(listed.stream(), leftOut.tenants().stream()).toList(), observer);
         // In order, because a reader takes a missing topic with a lower number than a present one to be deleted.
         for (Topic topic :
                 topics.stream().sorted(Comparator.comparingLong(Topic::number)).toList()) {

@@ -24,6 +24,9 @@ public final class ClusterState {
 
         /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
         void topicChanged(@Nullable Topic before, @Nullable Topic after);
+
+        /** @param tenant may be {@link Tenant#DEFAULTS} */
+        default void retentionCapChanged(String tenant) {}
     }
 
     public Catalog catalog() {
@@ -65,7 +68,7 @@ public final class ClusterState {
                 case Change.PutTopic(Topic topic) -> observer.topicChanged(catalog.put(topic), topic);
                 case Change.RemoveTopic(long number) -> observer.topicChanged(catalog.remove(number), null);
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
-                case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant);
+                case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
                 case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
                 case Change.PutReceipt(Receipt receipt) -> receipts.add(receipt);
                 default -> {}

@@ -19,7 +19,9 @@ public enum Quota {
     GROUPS(100),
     CONNECTIONS(1000),
     /** Counting each message once, however many replicas it has. */
-    STORED_BYTES(100L << 30);
+    STORED_BYTES(100L << 30),
+    /** How long any of its topics may keep a message, whatever the topic's own setting. */
+    RETENTION_MS(Long.MAX_VALUE);
 
     public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -35,7 +37,7 @@ public enum Quota {
     }
 
     public boolean isForCluster() {
-        return this == PARTITIONS || this == STORED_BYTES;
+        return this == PARTITIONS || this == STORED_BYTES || this == RETENTION_MS;
     }
 
     /** As operators write it, such as {@code bytes-in}. */

@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hasHadLogin stays true when the last login is revoked
  * @param quotas only those that were set explicitly
+ * @param suspended whether its logins and all writes to its topics are refused
  * @param deleted the row is kept only for its id, so that the next tenant of this name adopts nothing of the last
  */
 public record Tenant(
-        String name, TenantId id, List<Login> logins, boolean hasHadLogin, Map<Quota, Long> quotas, boolean deleted) {
+        String name,
+        TenantId id,
+        List<Login> logins,
+        boolean hasHadLogin,
+        Map<Quota, Long> quotas,
+        boolean suspended,
+        boolean deleted) {
     /** Names the row that holds the quotas of tenants that have none of their own. */
     public static final String DEFAULTS = "*";
 
@@ -28,12 +35,12 @@ public record Tenant(
 
     /** As it is asked for. The controller gives it its id. */
     public Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
-        this(name, TenantId.FIRST, logins, false, quotas, false);
+        this(name, TenantId.FIRST, logins, false, quotas, false, false);
     }
 
     /** What is left when the tenant that has this name and id is deleted. */
     public static Tenant afterDeletion(String name, TenantId id) {
-        return new Tenant(name, id.afterDeletion(), List.of(), false, Map.of(), true);
+        return new Tenant(name, id.afterDeletion(), List.of(), false, Map.of(), false, true);
     }
 
     public static boolean isLegalName(String name) {
@@ -58,24 +65,29 @@ public record Tenant(
     }
 
     private Tenant withLogins(List<Login> newLogins) {
-        return new Tenant(name, id, newLogins, hasHadLogin, quotas, deleted);
+        return new Tenant(name, id, newLogins, hasHadLogin, quotas, suspended, deleted);
     }
 
     public Tenant withQuotas(Map<Quota, Long> newQuotas) {
-        return new Tenant(name, id, logins, hasHadLogin, newQuotas, deleted);
+        return new Tenant(name, id, logins, hasHadLogin, newQuotas, suspended, deleted);
+    }
+
+    public Tenant withSuspension(boolean isSuspended) {
+        return new Tenant(name, id, logins, hasHadLogin, quotas, isSuspended, deleted);
     }
 
     public Tenant withId(TenantId newId) {
-        return new Tenant(name, newId, logins, hasHadLogin, quotas, deleted);
+        return new Tenant(name, newId, logins, hasHadLogin, quotas, suspended, deleted);
     }
 
     public void write(ByteWriter out) {
         id.write(out.string(name));
         Quota.write(quotas, out.list(logins, Login::write).bool(hasHadLogin));
-        out.bool(deleted);
+        out.bool(suspended).bool(deleted);
     }
 
     public static Tenant read(ByteReader in) {
-        return new Tenant(in.string(), TenantId.read(in), in.list(Login::read), in.bool(), Quota.read(in), in.bool());
+        return new Tenant(
+                in.string(), TenantId.read(in), in.list(Login::read), in.bool(), Quota.read(in), in.bool(), in.bool());
     }
 }

@@ -24,11 +24,14 @@ public sealed interface TenantCommand extends AdminCommand {
     /** @param limits a negative one returns that quota to its default */
     record SetQuotas(String tenant, Map<Quota, Long> limits) implements TenantCommand {}
 
+    record SetSuspended(String tenant, boolean suspended) implements TenantCommand {}
+
     static void write(TenantCommand command, ByteWriter out) {
         switch (command) {
             case Create c -> c.tenant().write(out.int8(FIRST_TAG).int64(c.salt()));
             case Delete c -> out.int8(FIRST_TAG + 1).string(c.tenant()).bool(c.withTopics());
             case PutLogin c -> c.login().write(out.int8(FIRST_TAG + 2));
+            case SetSuspended c -> out.int8(FIRST_TAG + 5).string(c.tenant()).bool(c.suspended());
             case Revoke c -> out.int8(FIRST_TAG + 3).string(c.login());
             case SetQuotas c -> Quota.write(c.limits(), out.int8(FIRST_TAG + 4).string(c.tenant()));
         }
@@ -44,6 +47,7 @@ public sealed interface TenantCommand extends AdminCommand {
             case 2 -> new PutLogin(Login.read(in));
             case 3 -> new Revoke(in.string());
             case 4 -> new SetQuotas(in.string(), Quota.read(in));
+            case 5 -> new SetSuspended(in.string(), in.bool());
             default -> throw new MalformedException("unknown kind of admin command " + tag);
         };
     }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Tenants {
     private final Map<String, Tenant> byName = new ConcurrentHashMap<>();
     private volatile long version;
+
+    /** Spares every write a look-up in clusters that have never had a cap. */
+    private volatile boolean hasHadRetentionCap;
 
     /** Rises after each change, so that readers may keep what they have worked out. 0 if there has been none. */
     public long version() {
@@ -59,13 +63,31 @@ public final class Tenants {
         return tenant == null ? fallback : tenant.quotas().getOrDefault(quota, fallback);
     }
 
-    void put(Tenant tenant) {
-        byName.put(tenant.name(), tenant);
+    public boolean isSuspended(String name) {
+        return byName.get(name) instanceof Tenant tenant && tenant.suspended();
+    }
+
+    /** The topic's own setting, or its tenant's cap if that is shorter. Negative means for ever. */
+    public long retentionMillis(Topic topic) {
+        long own = topic.retentionMillis();
+        long cap = hasHadRetentionCap ? limit(topic.tenant(), Quota.RETENTION_MS) : Quota.UNLIMITED;
+        return cap != Quota.UNLIMITED && (own < 0 || own > cap) ? cap : own;
+    }
+
+    void put(Tenant tenant, ClusterState.Observer observer) {
+        Long cap = tenant.quotas().get(Quota.RETENTION_MS);
+        if (cap != null) {
+            hasHadRetentionCap = true;
+        }
+        Tenant before = byName.put(tenant.name(), tenant);
         version++;
+        if (!Objects.equals(cap, before == null ? null : before.quotas().get(Quota.RETENTION_MS))) {
+            observer.retentionCapChanged(tenant.name());
+        }
     }
 
     void remove(String name) {
-        put(Tenant.afterDeletion(name, idOf(name)));
+        put(Tenant.afterDeletion(name, idOf(name)), ClusterState.Observer.NONE);
     }
 
     void write(ByteWriter out) {
@@ -73,11 +95,11 @@ public final class Tenants {
     }
 
     /** Catches up with a later copy in place, so that no login is ever missing by mistake. */
-    void advanceTo(List<Tenant> later) {
+    void advanceTo(List<Tenant> later, ClusterState.Observer observer) {
         Set<String> kept = later.stream().map(Tenant::name).collect(Collectors.toSet());
         if (byName.keySet().retainAll(kept)) {
             version++;
         }
-        later.forEach(this::put);
+        later.forEach(tenant -> put(tenant, observer));
     }
 }

@@ -109,7 +109,7 @@ public final class Topic {
         return settings;
     }
 
-    /** Negative means for ever. */
+    /** As the topic asks; {@link Tenants#retentionMillis} may cap it. Negative means for ever. */
     public long retentionMillis() {
         return retentionMillis;
     }

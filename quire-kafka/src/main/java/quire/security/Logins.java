@@ -15,6 +15,8 @@ public final class Logins {
     public enum Verdict {
         ACCEPTED,
         WRONG,
+        /** The password was right. */
+        SUSPENDED,
         /** The password wasn't looked at. */
         TOO_MANY_FAILURES
     }
@@ -49,7 +51,13 @@ public final class Logins {
         if (!failures.allows(from, claim.name(), System.nanoTime())) {
             return Verdict.TOO_MANY_FAILURES;
         }
-        if (evidence.test(claim.verifier()) && claim.login() != null && isCurrent(claim.login())) {
+        if (evidence.test(claim.verifier())
+                && claim.login() != null
+                && claim.login().equals(find(claim.name()))) {
+            if (tenants.isSuspended(claim.login().tenant())) {
+                Audit.refusal(claim.name(), from.getHostAddress(), "log in", "the tenant is suspended");
+                return Verdict.SUSPENDED;
+            }
             return Verdict.ACCEPTED;
         }
         failures.record(from, claim.name(), System.nanoTime());
@@ -62,9 +70,9 @@ public final class Logins {
         return Verdict.WRONG;
     }
 
-    /** False once it has been revoked, or given a new password. */
+    /** False once it has been revoked, or given a new password, and while its tenant is suspended. */
     public boolean isCurrent(Login login) {
-        return login.equals(find(login.name()));
+        return login.equals(find(login.name())) && !tenants.isSuspended(login.tenant());
     }
 
     private @Nullable Login find(String name) {

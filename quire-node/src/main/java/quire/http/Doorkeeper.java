@@ -62,7 +62,7 @@ final class Doorkeeper {
     private static Pass operator(Logins logins, ClientLogin given, InetAddress from) {
         return switch (logins.judge(
                 logins.claim(given.name()), from, verifier -> verifier.acceptsPassword(given.password()))) {
-            case WRONG -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
+            case WRONG, SUSPENDED -> throw new ApiException(ApiException.UNAUTHORIZED, "wrong login or password");
             case TOO_MANY_FAILURES ->
                 throw new ApiException(ApiException.TOO_MANY_REQUESTS, "too many failed logins; try again soon");
             case ACCEPTED -> {

@@ -51,6 +51,8 @@ final class Routes {
             case "POST /api/tenants" -> slowly(() -> tenants.create(request));
             case "POST /api/tenant/delete" ->
                 slowly(() -> orders.give(request, tenants.delete(request)).join());
+            case "POST /api/tenant/suspend" -> orders.give(request, TenantRoutes.setSuspended(request, true));
+            case "POST /api/tenant/resume" -> orders.give(request, TenantRoutes.setSuspended(request, false));
             case "POST /api/login" -> orders.give(request, TenantRoutes.putLogin(request));
             case "POST /api/login/revoke" ->
                 slowly(() -> orders.give(request, tenants.revoke(request)).join());

@@ -46,6 +46,10 @@ public record TenantClient(ApiClient node) {
         node.call("POST", "api/tenant/delete?name=" + escape(tenant) + (withTopics ? "&with-topics" : ""));
     }
 
+    public void setSuspended(String tenant, boolean suspended) throws IOException {
+        node.call("POST", "api/tenant/" + (suspended ? "suspend" : "resume") + "?name=" + escape(tenant));
+    }
+
     public void setQuotas(String tenant, Map<String, String> limits) throws IOException {
         var url = new StringBuilder("api/quotas?tenant=" + escape(tenant));
         limits.forEach(

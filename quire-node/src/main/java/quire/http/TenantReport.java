@@ -17,7 +17,12 @@ import quire.model.Topic;
  * @param quotas those in force, by key; an unlimited one is left out
  */
 public record TenantReport(
-        String name, List<String> logins, int topics, long partitions, SortedMap<String, Long> quotas) {
+        String name,
+        List<String> logins,
+        int topics,
+        long partitions,
+        SortedMap<String, Long> quotas,
+        boolean suspended) {
     /** What {@code POST /api/tenants} takes a list of. The verifier is for the login of that name, if there is to be one. */
     public record Wanted(String name, @Nullable String verifier) {}
 
@@ -50,6 +55,7 @@ public record TenantReport(
                 logins,
                 topics.size(),
                 topics.stream().mapToLong(Topic::partitionCount).sum(),
-                quotas);
+                quotas,
+                catalog.tenants().isSuspended(name));
     }
 }

@@ -74,6 +74,10 @@ record TenantRoutes(NodeView node, Orders orders) {
                 TenantReport.of(request.text("name"), node.syncedCatalog()).name(), request.has("with-topics"));
     }
 
+    static AdminCommand setSuspended(Request request, boolean suspended) {
+        return new TenantCommand.SetSuspended(request.text("name"), suspended);
+    }
+
     static AdminCommand setQuotas(Request request) {
         Map<Quota, Long> limits = new HashMap<>();
         for (String key : request.parameters().keySet()) {

@@ -40,6 +40,8 @@ final class Nemesis {
         perhaps(0.2, operator::addNode);
         perhaps(0.3, operator::changeDuty);
         perhaps(0.5, operator::changeTopics);
+        perhaps(0.2, operator::limitStorage);
+        perhaps(0.1, operator::alterAgainAndAgain);
         perhaps(0.15, this::cutPowerDuringRecovery);
         perhaps(repertoire.isEmpty() ? 1 : 0.2, () -> victim().restart());
         // The narrowest windows are those in which a change is under way.

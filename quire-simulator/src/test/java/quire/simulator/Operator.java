@@ -3,15 +3,20 @@ package quire.simulator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import quire.model.AdminCommand;
+import quire.model.AdminResult;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Quota;
+import quire.model.TenantCommand;
 import quire.model.Topic;
 
 /** Changes topics, duties and the set of nodes at random, and afterwards does what a person would to tidy up. */
 final class Operator {
     private static final int MAX_NODES = 7;
     private static final int MAX_PARTITIONS = 14;
+    private static final int LARGE_CALL_COMMANDS = 1500;
 
     /** How long a journal is seen without a leader, with every node that can be running, before loss is accepted. */
     private static final long PATIENCE = 8 * World.SECOND;
@@ -19,6 +24,7 @@ final class Operator {
     private final SimulatedCluster cluster;
     private final World world;
     private int topics;
+    private int calls;
     private boolean expectsLoss;
 
     Operator(SimulatedCluster cluster) {
@@ -46,6 +52,39 @@ final class Operator {
                     world.chance(0.6)
                             ? newTopic()
                             : new AdminCommand.GrowTopic(topic.number(), topic.partitionCount() + 1));
+        }
+    }
+
+    /** No schedule writes this much, but its nodes must keep counting, and a wrong count would stall the producers. */
+    void limitStorage() {
+        String tenant = world.oneOf(cluster.partitions()).topic().tenant();
+        submit(new TenantCommand.SetQuotas(tenant, Map.of(Quota.STORED_BYTES, 50L << 20)));
+    }
+
+    /** A call that takes several requests and commits. Whatever befalls them, its last word must be the one that stays. */
+    void alterAgainAndAgain() {
+        SimulatedNode node = world.oneOf(cluster.nodes());
+        Topic topic = world.oneOf(cluster.partitions()).topic();
+        String key = "call" + calls++;
+        List<AdminCommand> commands = IntStream.rangeClosed(1, LARGE_CALL_COMMANDS)
+                .<AdminCommand>mapToObj(
+                        i -> new AdminCommand.ConfigureTopic(topic.number(), Map.of(key, "" + i), List.of()))
+                .toList();
+        if (node.isRunning()) {
+            node.broker().administer(commands, 5000).thenAccept(results -> {
+                if (results.stream().allMatch(AdminResult::isOk)) {
+                    world.after(World.SECOND, () -> checkSetting(topic.number(), key));
+                }
+            });
+        }
+    }
+
+    private void checkSetting(long number, String key) {
+        if (cluster.consensus.committed().catalog().topic(number) instanceof Topic topic
+                && !("" + LARGE_CALL_COMMANDS).equals(topic.settings().get(key))) {
+            throw world.violation(
+                    "a confirmed call left %s of %s at %s",
+                    key, topic, topic.settings().get(key));
         }
     }
 

@@ -10,6 +10,7 @@ import quire.broker.AppendResult;
 import quire.broker.EpochEnd;
 import quire.broker.Outcome;
 import quire.model.Batches;
+import quire.model.Quota;
 import quire.model.Topic;
 
 /** All that was ever committed to one partition, against which every answer about it is checked. */
@@ -97,8 +98,17 @@ final class PartitionHistory {
     }
 
     private boolean isExpired(Batch batch, long margin) {
-        long retentionMillis = partition.topic().retentionMillis();
-        return retentionMillis >= 0 && world.now() - batch.attempt().sentAt >= retentionMillis * World.MILLI + margin;
+        long own = partition.topic().retentionMillis();
+        long cap = partition
+                .cluster
+                .consensus
+                .committed()
+                .catalog()
+                .tenants()
+                .limit(partition.topic().tenant(), Quota.RETENTION_MS);
+        long retentionMillis = Math.min(own < 0 ? Quota.UNLIMITED : own, cap);
+        return retentionMillis != Quota.UNLIMITED
+                && world.now() - batch.attempt().sentAt >= retentionMillis * World.MILLI + margin;
     }
 
     private boolean isBeyondSizeLimit(Batch batch) {

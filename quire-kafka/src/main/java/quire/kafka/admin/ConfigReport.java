@@ -70,11 +70,18 @@ final class ConfigReport {
     }
 
     private Stream<DescribeConfigsResourceResult> entriesOf(Topic topic) {
-        return TopicSettings.ALL.stream()
-                .map(setting -> topic.settings().containsKey(setting.name())
-                        ? entry(setting, setting.valueIn(topic.settings()), ConfigSource.TOPIC_CONFIG)
-                        : defaults.computeIfAbsent(
-                                setting, _ -> entry(setting, setting.value(), ConfigSource.DEFAULT_CONFIG)));
+        return TopicSettings.ALL.stream().map(setting -> entryOf(topic, setting));
+    }
+
+    /** A tenant's cap is shown in place of a longer retention, since that is how long messages are really kept. */
+    private DescribeConfigsResourceResult entryOf(Topic topic, Setting setting) {
+        long retention = topics.directory().catalog().tenants().retentionMillis(topic);
+        if (setting.name().equals(Topic.RETENTION_MS) && retention != topic.retentionMillis()) {
+            return entry(setting, Long.toString(retention), ConfigSource.TOPIC_CONFIG);
+        }
+        return topic.settings().containsKey(setting.name())
+                ? entry(setting, setting.valueIn(topic.settings()), ConfigSource.TOPIC_CONFIG)
+                : defaults.computeIfAbsent(setting, _ -> entry(setting, setting.value(), ConfigSource.DEFAULT_CONFIG));
     }
 
     private Stream<DescribeConfigsResourceResult> entriesOfNode(String name) {

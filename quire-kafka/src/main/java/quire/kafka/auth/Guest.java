@@ -145,6 +145,9 @@ final class Guest implements Visitor {
             case Conversation.Refused(var verdict)
             when verdict == Logins.Verdict.WRONG && !bare ->
                 refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "Wrong login or password.");
+            case Conversation.Refused(var verdict)
+            when verdict == Logins.Verdict.SUSPENDED && !bare ->
+                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "An operator has suspended this tenant.");
             default -> {
                 // Clients give up for good after an error, but try again after a close, and these refusals pass. A bare
                 // login has no way to carry an error.

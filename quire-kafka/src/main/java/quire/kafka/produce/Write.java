@@ -64,6 +64,8 @@ final class Write implements Consumer<AppendResult> {
             answer.setErrorMessage("A disk of this partition's journal is nearly full.");
         } else if (result.outcome() == Outcome.OVER_QUOTA) {
             answer.setErrorMessage("The tenant has stored all that its quota allows.");
+        } else if (result.outcome() == Outcome.SUSPENDED) {
+            answer.setErrorMessage("An operator has suspended the tenant.");
         }
         call.appendEnded();
     }
@@ -103,7 +105,7 @@ final class Write implements Consumer<AppendResult> {
             case UNAVAILABLE -> Errors.NOT_ENOUGH_REPLICAS;
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
-            case OVER_QUOTA -> Errors.POLICY_VIOLATION;
+            case OVER_QUOTA, SUSPENDED -> Errors.POLICY_VIOLATION;
             case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
             case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
             case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
