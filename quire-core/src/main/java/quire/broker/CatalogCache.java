@@ -46,9 +46,7 @@ final class CatalogCache {
             markSaved();
             restTicks = (catalog.topics().size() + catalog.tenants().rows().size()) / ROWS_PER_TICK_OF_REST;
             // Rows that change meanwhile lead to another write.
-            node.host()
-                    .maintenance()
-                    .execute(() ->
+            node.maintenance().offer(this, () ->
                             node.host().saveCatalog(CatalogImage.of(catalog).encode()));
         }
     }

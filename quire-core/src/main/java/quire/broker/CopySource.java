@@ -15,6 +15,8 @@ import quire.storage.Replica;
 
 /** Answers one request of another replica for batches. Nothing is kept between requests. */
 final class CopySource {
+    private record Asker(int node, int journal) {}
+
     private final Replica replica;
     private final NodeContext node;
     private final int asker;
@@ -35,7 +37,7 @@ final class CopySource {
 
     /** Each reply is a task of its own, so that other askers get a turn in between. */
     void serve(WantBatches request) {
-        node.host().maintenance().execute(() -> {
+        node.maintenance().offer(new Asker(asker, request.journal()), () -> {
             SomeBatches answer = read(request);
             node.host().engine().execute(() -> {
                 node.send(asker, answer);

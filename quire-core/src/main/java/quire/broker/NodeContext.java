@@ -26,6 +26,7 @@ final class NodeContext implements Surroundings {
     private final Window window;
     private final CatchUpBudget catchUpBudget;
     private final BacklogReads backlogReads;
+    private final MaintenanceQueue maintenance;
     private final Turn turn;
     private final SpaceAdmission spaceAdmission;
     private volatile @Nullable LedJournal[] led = new LedJournal[0];
@@ -39,6 +40,7 @@ final class NodeContext implements Surroundings {
         this.window = new Window(config.windowBytes());
         this.catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         this.backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
+        this.maintenance = new MaintenanceQueue(host.maintenance());
         this.turn = new Turn(host.engine());
         this.spaceAdmission = new SpaceAdmission(cluster, this::stateIfInSync, this, this::nextRequestId);
         // So that an answer meant for an earlier incarnation matches no request of this one.
@@ -87,6 +89,10 @@ final class NodeContext implements Surroundings {
 
     BacklogReads backlogReads() {
         return backlogReads;
+    }
+
+    MaintenanceQueue maintenance() {
+        return maintenance;
     }
 
     Turn turn() {

@@ -29,7 +29,7 @@ final class WriteOff {
             return;
         }
         Cut cut = journal.retention().cutAt(damaged.partitionId(), damaged.to());
-        node.host().maintenance().execute(() -> {
+        node.maintenance().offer(this, () -> {
             try {
                 Payload.Trim trim = cut.locate(journal.replica());
                 node.host().engine().execute(() -> append(trim, damaged));

@@ -93,6 +93,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.engine = new Engine(engineConfig, this, store);
     }
 
+    /** The queue has no limit, since the engine may not block. Each caller bounds what it has waiting instead. */
     private Executor threads(String name, int count) {
         var pool = new ThreadPoolExecutor(
                 count,

@@ -46,6 +46,10 @@ final class Lane implements Executor {
         return tasks.isEmpty();
     }
 
+    int waiting() {
+        return tasks.size();
+    }
+
     void end() {
         ended = true;
         tasks.clear();

@@ -33,6 +33,7 @@ final class NodeProcess implements Host {
     final WatchedStore store;
     final Member member;
     final Engine broker;
+    final Lane maintenance;
     private final SimulatedCluster cluster;
     private final World world;
     private final List<Lane> lanes = new ArrayList<>();
@@ -40,7 +41,6 @@ final class NodeProcess implements Host {
     private final Lane control;
     private final Lane flusher;
     private final Lane readers;
-    private final Lane maintenance;
     private final long clockOrigin;
     private @Nullable Quorum quorum;
     private @Nullable Controller controller;

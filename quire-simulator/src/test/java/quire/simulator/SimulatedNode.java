@@ -92,6 +92,10 @@ public final class SimulatedNode {
                 replica.end(), epoch, replica.state().timeMillis(), new Payload.Batch(partition.id(), batch)));
     }
 
+    public int waitingMaintenanceTasks() {
+        return requireNonNull(process).maintenance.waiting();
+    }
+
     public long journalsLed() {
         return cluster.topology().journals().stream()
                 .filter(row -> row.leader() == id)

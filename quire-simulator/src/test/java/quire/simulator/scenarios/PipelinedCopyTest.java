@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.util.List;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -28,5 +29,17 @@ class PipelinedCopyTest extends OneJournalStory {
 
         assertThat(c.broker().status().counters().copiedBytes()).isBetween(200L * 500, 200L * 600);
         assertThat(orders.consumeAllFrom(c)).isEqualTo(written);
+    }
+
+    @Test
+    void requestsThatAreRepeatedDoNotPileUpBehindASlowDisk() {
+        c.wipeDisk();
+        orders.fill(100);
+        cluster.runFor(ofSeconds(10));
+        List.of(a, b).forEach(source -> source.slowDisk(ofSeconds(60)));
+        c.start();
+        cluster.runFor(ofSeconds(600));
+
+        assertThat(a.waitingMaintenanceTasks() + b.waitingMaintenanceTasks()).isBetween(1, 20);
     }
 }
