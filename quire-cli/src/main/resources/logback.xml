@@ -1,10 +1,11 @@
 <configuration>
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <conversionRule conversionWord="safeMessage" class="quire.cli.SafeLogMessage"/>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <filter class="quire.cli.PassingShardErrors"/>
     <encoder>
-      <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level %msg%n</pattern>
+      <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level %safeMessage%n</pattern>
     </encoder>
   </appender>
   <logger name="quire" level="${QUIRE_LOG:-info}"/>

@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedOutputStream;
+import java.io.Console;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -62,14 +65,21 @@ final class ConsumeCommand implements Runnable {
             description = "Stop at the topic's present end, instead of waiting for more.")
     boolean untilEnd;
 
-    @Option(names = "--json", description = "Print each message as JSON, with its key and offset.")
+    @Option(
+            names = "--json",
+            description =
+                    "Print each message as JSON, with its key and offset. Bytes that aren't UTF-8 come as keyBase64 or valueBase64.")
     boolean json;
 
     @Mixin
     KafkaClients clients;
 
+    /** A message may hold escape sequences. A pipe or a file gets its exact bytes. */
+    private boolean toTerminal;
+
     @Override
     public void run() {
+        toTerminal = System.console() instanceof Console console && console.isTerminal();
         boolean fromOffset = from.matches("\\d{1,18}");
         if (!fromOffset && !from.equals("start") && !from.equals("end")) {
             throw new CommandFailure(
@@ -151,15 +161,29 @@ final class ConsumeCommand implements Runnable {
 
     private byte[] line(ConsumerRecord<byte[], byte[]> message) {
         if (!json) {
-            return message.value() == null ? new byte[0] : message.value();
+            byte[] value = message.value() == null ? new byte[0] : message.value();
+            return toTerminal ? Printable.line(new String(value, UTF_8)).getBytes(UTF_8) : value;
         }
         ObjectNode line = JsonNodeFactory.instance
                 .objectNode()
                 .put("partition", message.partition())
                 .put("offset", message.offset())
-                .put("timestamp", message.timestamp())
-                .put("key", message.key() == null ? null : new String(message.key(), UTF_8))
-                .put("value", message.value() == null ? null : new String(message.value(), UTF_8));
-        return line.toString().getBytes(UTF_8);
+                .put("timestamp", message.timestamp());
+        put(line, "key", message.key());
+        put(line, "value", message.value());
+        return Printable.line(line.toString()).getBytes(UTF_8);
+    }
+
+    /** Bytes that aren't text get a field of another name, so that no program takes their encoding for the message. */
+    private static void put(ObjectNode line, String field, byte @Nullable [] bytes) {
+        try {
+            line.put(
+                    field,
+                    bytes == null
+                            ? null
+                            : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+        } catch (CharacterCodingException notText) {
+            line.put(field + "Base64", bytes);
+        }
     }
 }

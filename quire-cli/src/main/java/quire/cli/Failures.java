@@ -71,7 +71,8 @@ final class Failures {
 
     private static int report(CommandLine command, CommandFailure failure) {
         command.getErr()
-                .println("quire: " + Objects.toString(failure.getMessage()).replaceAll("\\s*\\R\\s*", " "));
+                .println("quire: "
+                        + Printable.line(Objects.toString(failure.getMessage()).replaceAll("\\s*\\R\\s*", " ")));
         return failure.exitCode();
     }
 }

@@ -32,7 +32,7 @@ final class Output {
                     ? writer.get().writeValueAsString(result)
                     : forPeople.get().toString();
             if (!text.isEmpty()) {
-                System.out.println(text);
+                System.out.println(Printable.lines(text));
             }
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);

@@ -33,7 +33,7 @@ final class Table {
         String text = value instanceof Collection<?> items
                 ? items.stream().map(String::valueOf).collect(Collectors.joining(","))
                 : value.toString();
-        return text.isEmpty() ? "-" : text;
+        return text.isEmpty() ? "-" : Printable.line(text);
     }
 
     @Override

@@ -46,8 +46,11 @@ final class CatalogCache {
             markSaved();
             restTicks = (catalog.topics().size() + catalog.tenants().rows().size()) / ROWS_PER_TICK_OF_REST;
             // Rows that change meanwhile lead to another write.
-            node.maintenance().offer(this, () ->
-                            node.host().saveCatalog(CatalogImage.of(catalog).encode()));
+            node.maintenance()
+                    .offer(
+                            this,
+                            () -> node.host()
+                                    .saveCatalog(CatalogImage.of(catalog).encode()));
         }
     }
 }

@@ -5,32 +5,34 @@ import org.slf4j.LoggerFactory;
 
 /** One log line for each administrative action, on the node that was asked for it. */
 public final class Audit {
-    private static final Logger LOG = LoggerFactory.getLogger("quire.audit");
+    public static final String LOGGER = "quire.audit";
+    /** No other line of a node's log contains it. */
+    public static final String PREFIX = "audit who=";
+
+    private static final Logger LOG = LoggerFactory.getLogger(LOGGER);
     private static final int MAX_FIELD_CHARS = 8192;
-    private static final int REFUSALS_PER_SECOND = 5;
-    private static final TokenBucket REFUSALS = new TokenBucket(System.nanoTime());
-    private static long unrecorded;
+    /** The time, the level and the prefix. */
+    private static final int FRAME_CHARS = 40;
+
+    private static final AuditShare STRANGERS = new AuditShare(1 << 10);
 
     private Audit() {}
 
+    /** For operators and the node itself. What a tenant causes goes through its {@link AuditShare}. */
     public static void record(String who, String from, String action, String outcome) {
-        LOG.info("audit who={} from={} action={} outcome={}", quote(who), quote(from), quote(action), quote(outcome));
+        write(who, from, action, outcome);
     }
 
     /** Anybody can cause these, so beyond a few a second they are only counted. */
-    public static synchronized void refusal(String who, String from, String action, String reason) {
-        long now = System.nanoTime();
-        if (REFUSALS.waitMillis(REFUSALS_PER_SECOND, now) > 0) {
-            unrecorded++;
-            return;
-        }
-        REFUSALS.spend(1, REFUSALS_PER_SECOND, now);
-        record(
-                who,
-                from,
-                action,
-                "refused: " + reason + (unrecorded > 0 ? " (after " + unrecorded + " unrecorded refusals)" : ""));
-        unrecorded = 0;
+    public static void refusal(String who, String from, String action, String reason) {
+        STRANGERS.refusal(who, from, action, reason);
+    }
+
+    /** Returns the length of the line. */
+    static int write(String who, String from, String action, String outcome) {
+        String line = quote(who) + " from=" + quote(from) + " action=" + quote(action) + " outcome=" + quote(outcome);
+        LOG.info("{}{}", PREFIX, line);
+        return FRAME_CHARS + line.length();
     }
 
     /** Names come from strangers, who must not be able to forge a line. */

@@ -13,6 +13,7 @@ import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.kafka.net.Route;
+import quire.kafka.quota.ConnectionAllowance;
 
 /** Stands between clients and every API. It is there with authentication off too, so a missing rule shows at once. */
 public final class Policy {
@@ -50,7 +51,7 @@ public final class Policy {
         if (handler.key() == ApiKeys.LIST_GROUPS) {
             return reply.thenApplyAsync(all -> onlyOwn((ListGroupsResponseData) all, caller), context.executor());
         }
-        if (!RequestAudit.isAdministrative(handler.key())) {
+        if (!ConnectionAllowance.isAudited(handler.key())) {
             return reply;
         }
         return reply.whenCompleteAsync(

@@ -1,44 +1,52 @@
 package quire.kafka.auth;
 
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.AlterConfigsResponse;
+import org.apache.kafka.common.requests.CreatePartitionsResponse;
+import org.apache.kafka.common.requests.CreateTopicsResponse;
+import org.apache.kafka.common.requests.DeleteGroupsResponse;
+import org.apache.kafka.common.requests.DeleteRecordsResponse;
+import org.apache.kafka.common.requests.DeleteTopicsResponse;
+import org.apache.kafka.common.requests.IncrementalAlterConfigsResponse;
+import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.security.Audit;
+import quire.security.AuditShare;
 
 /** Words refused and administrative requests for the {@link Audit} log. */
 final class RequestAudit {
-    private static final Set<ApiKeys> ADMINISTRATIVE = EnumSet.of(
-            ApiKeys.CREATE_TOPICS,
-            ApiKeys.CREATE_PARTITIONS,
-            ApiKeys.DELETE_TOPICS,
-            ApiKeys.DELETE_RECORDS,
-            ApiKeys.ALTER_CONFIGS,
-            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
-            ApiKeys.DELETE_GROUPS,
-            ApiKeys.OFFSET_DELETE);
     private static final int NAMES_PER_LINE = 25;
     private static final int MAX_NAME_CHARS = 256;
 
+    /** They are trusted, so nothing of theirs is left out. */
+    private static final AuditShare OPERATORS = new AuditShare(Integer.MAX_VALUE);
+
     private RequestAudit() {}
 
-    static boolean isAdministrative(ApiKeys key) {
-        return ADMINISTRATIVE.contains(key);
-    }
-
     static void refused(RequestContext context, Errors refusal) {
-        Audit.refusal(
-                context.principal().getName(), origin(context), context.header().apiKey().name, refusal.name());
+        shareOf(context)
+                .refusal(
+                        context.principal().getName(),
+                        origin(context),
+                        context.header().apiKey().name,
+                        refusal.name());
     }
 
     /** @param response ignored if there is a failure */
@@ -46,15 +54,16 @@ final class RequestAudit {
             RequestContext context, Needs needs, ApiMessage request, ApiMessage response, @Nullable Throwable failure) {
         List<String> subjects = subjects(needs, request);
         String outcome = failure == null
-                ? outcome(context, response)
+                ? outcome(response)
                 : Errors.forException(failure).name();
         for (int from = 0; from < subjects.size(); from += NAMES_PER_LINE) {
             List<String> some = subjects.subList(from, Math.min(subjects.size(), from + NAMES_PER_LINE));
-            Audit.record(
-                    context.principal().getName(),
-                    origin(context),
-                    context.header().apiKey().name + " " + String.join(" ", some),
-                    outcome);
+            shareOf(context)
+                    .record(
+                            context.principal().getName(),
+                            origin(context),
+                            context.header().apiKey().name + " " + String.join(" ", some),
+                            outcome);
         }
     }
 
@@ -70,13 +79,27 @@ final class RequestAudit {
                 .toList();
     }
 
-    /** "done", or how many of the request's parts met each error. */
-    private static String outcome(RequestContext context, ApiMessage response) {
-        var errors = new TreeMap<>(AbstractResponse.parseResponse(
-                        context.header().apiKey(),
-                        MessageUtil.toByteBufferAccessor(response, context.version()),
-                        context.version())
-                .errorCounts());
+    private static AuditShare shareOf(RequestContext context) {
+        return Objects.requireNonNullElse(context.allowance().auditShare(), OPERATORS);
+    }
+
+    /** "done", or how many of the request's parts met each error. It encodes nothing, since a name could make that fail. */
+    private static String outcome(ApiMessage response) {
+        AbstractResponse counted = switch (response) {
+            case CreateTopicsResponseData data -> new CreateTopicsResponse(data);
+            case CreatePartitionsResponseData data -> new CreatePartitionsResponse(data);
+            case DeleteTopicsResponseData data -> new DeleteTopicsResponse(data);
+            case DeleteRecordsResponseData data -> new DeleteRecordsResponse(data);
+            case AlterConfigsResponseData data -> new AlterConfigsResponse(data);
+            case IncrementalAlterConfigsResponseData data -> new IncrementalAlterConfigsResponse(data);
+            case DeleteGroupsResponseData data -> new DeleteGroupsResponse(data);
+            case OffsetDeleteResponseData data -> new OffsetDeleteResponse(data);
+            default -> null;
+        };
+        if (counted == null) {
+            return "answered";
+        }
+        var errors = new TreeMap<>(counted.errorCounts());
         errors.remove(Errors.NONE);
         return errors.isEmpty() ? "done" : errors.toString();
     }

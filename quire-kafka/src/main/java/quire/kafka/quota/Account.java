@@ -4,6 +4,7 @@ import java.util.Arrays;
 import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.Tenants;
+import quire.security.AuditShare;
 import quire.security.TokenBucket;
 
 /** What one tenant has used on this node. All its connections share it. */
@@ -13,6 +14,9 @@ final class Account {
     /** The quotas that are rates come first. */
     private static final int RATES = Quota.REQUESTS.ordinal() + 1;
 
+    private static final int AUDIT_CHARS_PER_SECOND = 32 << 10;
+
+    final AuditShare audit = new AuditShare(AUDIT_CHARS_PER_SECOND);
     private final String tenant;
     private final long tenantId;
     private final Tenants tenants;

@@ -1,15 +1,28 @@
 package quire.kafka.quota;
 
+import java.util.EnumSet;
+import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import quire.model.Quota;
 import quire.model.Topic;
+import quire.security.AuditShare;
 
 /**
  * Charges one connection's traffic, and says how long its next request must wait. Bytes are charged to the topic's
  * tenant, whoever sends them; requests and the connection itself, to the tenant that logged in.
  */
 public final class ConnectionAllowance {
+    private static final Set<ApiKeys> AUDITED = EnumSet.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.OFFSET_DELETE);
+
     private final Accounts accounts;
     private @Nullable Account own;
 
@@ -77,7 +90,18 @@ public final class ConnectionAllowance {
         int forBytes = key == ApiKeys.PRODUCE
                 ? debt(writer, Quota.BYTES_IN)
                 : key == ApiKeys.FETCH ? debt(reader, Quota.BYTES_OUT) : 0;
-        return Math.max(forBytes, debt(own, Quota.REQUESTS));
+        int forAudit = own != null && isAudited(key) ? own.audit.waitMillis() : 0;
+        return Math.max(Math.max(forBytes, forAudit), debt(own, Quota.REQUESTS));
+    }
+
+    /** Whether the API changes or deletes things, so that each of its requests is recorded in the audit log. */
+    public static boolean isAudited(ApiKeys key) {
+        return AUDITED.contains(key);
+    }
+
+    /** Null unless a tenant has logged in. Any thread may call it while serving one of the connection's requests. */
+    public @Nullable AuditShare auditShare() {
+        return own == null ? null : own.audit;
     }
 
     /** A tenant can reach only its own topics. */

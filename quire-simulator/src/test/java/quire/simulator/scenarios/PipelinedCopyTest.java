@@ -1,9 +1,9 @@
 package quire.simulator.scenarios;
 
-import java.util.List;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.simulator.SimulatedCluster;
 

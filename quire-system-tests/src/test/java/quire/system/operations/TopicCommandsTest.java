@@ -1,10 +1,15 @@
 package quire.system.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import quire.system.Processes.Result;
@@ -35,6 +40,24 @@ class TopicCommandsTest {
         Result gone = CLUSTER.quire("consume", "acme.life");
         assertThat(gone.exitCode()).isEqualTo(1);
         assertThat(gone.err()).hasLineCount(1).contains("there is no topic acme.life");
+    }
+
+    @Test
+    void jsonGivesBytesThatAreNotTextUnchangedInBase64() throws Exception {
+        CLUSTER.createTopic("acme.binary", 1);
+        byte[] binary = {(byte) 0xff, 0, (byte) 0xc3};
+        Map<String, Object> settings = Map.of("bootstrap.servers", CLUSTER.bootstrap());
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            producer.send(new ProducerRecord<>("acme.binary", "caf\u00e9\u009b".getBytes(UTF_8), binary))
+                    .get();
+        }
+
+        JsonNode message = new ObjectMapper()
+                .readTree(CLUSTER.quire("consume", "acme.binary", "--until-end", "--json")
+                        .checked());
+        assertThat(message.get("key").asText()).isEqualTo("caf\u00e9\u009b");
+        assertThat(message.has("value")).isFalse();
+        assertThat(message.get("valueBase64").binaryValue()).isEqualTo(binary);
     }
 
     @Test
