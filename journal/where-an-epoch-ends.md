@@ -23,7 +23,10 @@ hasn't been written to since the epoch in question, which after a failover is ne
 searches of the index. An entry of the index stores the epoch only where it differs from the previous entry's, and an
 entry in memory is 8 bytes larger. Nothing else has to survive a checkpoint or a catch-up.
 
-**What it can't do.** A client that keeps no epoch with its offset still skips, as it does on Kafka.
+**What it can't do.** A client that keeps no epoch with its offset still skips, as it would on Kafka. We expected
+librdkafka to be safe. Version 2.15 did go back from offset 200 to 100 while it ran, but when it started from a commit of
+200 with its epoch, it fetched from there without asking. Java groups of both protocols went back. Correcting the offset in
+OffsetFetch would cover that, but the coordinator would have to ask the partition's leader, and it has no way to yet.
 
 **Checked.** The simulator compares these answers with the committed history in every schedule. `EpochEndTest` loses
 messages, and asks again after 70 failovers, seven rebuilt disks and a power cut.
