@@ -50,7 +50,7 @@ final class ControllerCommand {
     @Command(
             name = "accept-loss",
             description =
-                    "Let controllers that wait for lost ones vote with what they have. A majority must be running.",
+                    "Go on with the metadata that the running controllers have, though more was committed. A majority must be running.",
             footer = "%nExample:%n  quire controller accept-loss --yes")
     static final class AcceptLoss implements Callable<Integer> {
         @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
@@ -71,16 +71,29 @@ final class ControllerCommand {
             requireThatItWouldHelp(voters, waiting);
             System.err.println(table(voters) + "\n");
             System.err.println("""
-                    WARNING: if one of these disks is empty or an old copy, the cluster may forget topics and changes of
-                    leader, and with them acknowledged messages. If the absent controllers can be brought back, do that
-                    instead.""");
+                    WARNING: the cluster goes back to the latest metadata among the running controllers. Of all that was done since:
+                      - Topics and partitions that were added are forgotten, and THEIR MESSAGES ARE DELETED from every node.
+                        If no controller has any metadata, that is every message.
+                      - Topics that were deleted come back, empty or with part of their messages, as do deleted tenants.
+                      - Revoked passwords work again. Quotas and settings go back, and a shorter retention deletes messages.
+                      - Journals that have already gone on without some nodes give up what only those nodes hold.
+                    Nodes that run on the lost metadata stop, and must be started again. Copy the data folders first if you may
+                    want anything from them.""");
+            if (voters.stream().anyMatch(voter -> voter.status() == null)) {
+                System.err.println("""
+
+                    There may be a safe way: start the absent controllers, with an empty disk if theirs is lost. They then go on
+                    by themselves, and lose nothing, unless most of their disks are lost.""");
+            }
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
             // It passes the decision on to the others that wait.
             api.of(Bootstrap.parse(waiting.getFirst().address())).acceptControllerLoss();
             List<Integer> told = waiting.stream().map(Voter::node).toList();
-            output.print(Map.of("nodes", told, "lossAccepted", true), () -> "Controllers " + told + " may now vote.");
+            output.print(
+                    Map.of("nodes", told, "lossAccepted", true),
+                    () -> "The controllers go on. Now check `quire status`, and start any node that has stopped.");
             return 0;
         }
 
@@ -92,7 +105,9 @@ final class ControllerCommand {
                 throw new CommandFailure("only %d of %d controllers run; start %d, with empty disks if need be"
                         .formatted(running, voters.size(), majority));
             }
-            if (running - waiting.size() >= majority) {
+            boolean hasGoneBack = waiting.stream()
+                    .anyMatch(voter -> voter.status() != null && voter.status().needsOperator());
+            if (running - waiting.size() >= majority && !hasGoneBack) {
                 throw new CommandFailure("a majority of the controllers may vote, so there is no loss to accept");
             }
         }

@@ -33,13 +33,17 @@ final class HealthCommand implements Callable<Integer> {
     }
 
     static String verdict(ClusterReport cluster) {
-        var text = new StringBuilder("%s: %,d nodes, %,d journals, %,d topics, %,d partitions"
-                .formatted(
-                        cluster.health(),
-                        cluster.nodes().size(),
-                        cluster.journals().size(),
-                        cluster.topics(),
-                        cluster.partitions()));
+        var text = new StringBuilder(
+                cluster.topics() == null
+                        ? "%s: node %d has no metadata yet, so the journals and topics are unknown"
+                                .formatted(cluster.health(), cluster.askedNode())
+                        : "%s: %,d nodes, %,d journals, %,d topics, %,d partitions"
+                                .formatted(
+                                        cluster.health(),
+                                        cluster.nodes().size(),
+                                        cluster.journals().size(),
+                                        cluster.topics(),
+                                        cluster.partitions()));
         cluster.problems().forEach(problem -> text.append("\n  - ").append(problem));
         return text.toString();
     }

@@ -108,7 +108,8 @@ final class JournalCommand {
             System.err.printf(
                     """
                     WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to other
-                    messages. If the missing nodes can be brought back with their disks, do that instead.
+                    messages. Start the missing nodes instead, with an empty disk if theirs is lost: a journal then goes on by
+                    itself, and loses nothing, if a replica that was in sync still has its disk.
                     """, journals.stream().mapToInt(Journal::partitions).sum());
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import quire.controller.Quorum;
 import quire.node.Settings;
 
 /**
@@ -33,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /**
      * Starts the nodes that aren't running, on whatever data they have, and returns once all are ready. If that fails,
-     * those that it started are ended again.
+     * those that it started are ended again, unless they wait for an operator, who needs them running.
      */
     public static LocalCluster start(LocalLayout layout) {
         LocalCluster cluster = prepare(layout);
@@ -47,7 +49,10 @@ public final class LocalCluster implements AutoCloseable {
             cluster.awaitReady(cluster.nodes, START_TIMEOUT);
             return cluster;
         } catch (RuntimeException e) {
-            undo.run();
+            if (cluster.nodes.stream()
+                    .allMatch(node -> whyOperatorIsNeeded(node).isEmpty())) {
+                undo.run();
+            }
             throw e;
         } finally {
             try {
@@ -107,6 +112,12 @@ public final class LocalCluster implements AutoCloseable {
             while (!waiting.isEmpty() && waiting.getFirst().isReady()) {
                 waiting.removeFirst();
             }
+            waiting.stream()
+                    .limit(1)
+                    .flatMap(node -> whyOperatorIsNeeded(node).stream())
+                    .forEach(why -> {
+                        throw new CommandFailure("the nodes are running, but " + why);
+                    });
             return waiting.isEmpty();
         });
         if (!ready) {
@@ -118,6 +129,12 @@ public final class LocalCluster implements AutoCloseable {
                             late.whyNotReady().orElse("it is now"),
                             layout.log(late.id())));
         }
+    }
+
+    private static Optional<String> whyOperatorIsNeeded(LocalNode node) {
+        return node.isRunning()
+                ? node.whyNotReady().filter(why -> why.endsWith(Quorum.ASK_OPERATOR))
+                : Optional.empty();
     }
 
     private void requireRunning(LocalNode node) {

@@ -8,12 +8,14 @@ import quire.storage.Store;
  * How one node's engine stands, for operators. Its size follows the number of journals, never of partitions.
  *
  * @param notReady why the node isn't in sync on all its journals; empty if it is
+ * @param warnings what an operator should know though the node works, each to follow the node's name
  * @param busiestTenants a bounded list, over the last few seconds
  * @param events the latest changes of leader and liveness in the whole cluster, and this node's own, oldest first
  */
 public record BrokerStatus(
         Standing standing,
         List<String> notReady,
+        List<String> warnings,
         Store.Space space,
         List<ReplicaStatus> replicas,
         Counters counters,

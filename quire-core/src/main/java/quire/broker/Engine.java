@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.capacity.SpaceNotices;
 import quire.broker.capacity.StoredBytesMessage;
@@ -34,6 +35,7 @@ public final class Engine implements Broker {
     private final ProducerIds producerIds;
     private final Heartbeat heartbeat;
     private final Comeback comeback;
+    private final RegistrationNotices notices;
     private final Suspicions suspicions = new Suspicions();
     private final SpaceNotices spaceNotices = new SpaceNotices(this::note);
     private Topology topology = Topology.EMPTY;
@@ -49,6 +51,7 @@ public final class Engine implements Broker {
         this.heartbeat = new Heartbeat(node, journals);
         this.feed = new MetadataFeed(node, journals, this::onMetadata);
         this.comeback = new Comeback(nodeId(), () -> store.stats().logBytes());
+        this.notices = new RegistrationNotices(config.self(), host::fail);
         store.listen(journals);
     }
 
@@ -65,6 +68,8 @@ public final class Engine implements Broker {
             case StoredBytesMessage count -> node.spaceAdmission().receive(from.node(), count);
             case ControlMessage.Ping ping -> onPing(from.node(), ping);
             case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
+            case ControlMessage.Rejection rejection -> notices.onRejection(rejection);
+            case ControlMessage.IdClaimed claim -> onIdClaimed(from.node(), claim);
             case ControlMessage.Outset outset -> feed.onOutset(outset);
             case ControlMessage.Commit(byte[] changeSet) -> feed.onCommit(from.node(), changeSet);
             case ControlMessage.Backlog backlog -> feed.onBacklog(backlog);
@@ -104,7 +109,7 @@ public final class Engine implements Broker {
     }
 
     private void onPing(int from, ControlMessage.Ping ping) {
-        if (!feed.onOffer(from, ping.clusterId(), ping.version())) {
+        if (!feed.onPing(from, ping.clusterId(), ping.metadata())) {
             return;
         }
         if (node.contact().onPing(from, ping.term())) {
@@ -112,6 +117,17 @@ public final class Engine implements Broker {
             journals.all().forEach(HostedJournal::onNewController);
         }
         heartbeat.answer(from, ping, space);
+    }
+
+    /** A node that is leaving, or may itself have been replaced, doesn't stand in the other's way. */
+    private void onIdClaimed(int voter, ControlMessage.IdClaimed claim) {
+        if (feed.isRegistered()
+                && node.hearsController()
+                && !heartbeat.isStopping()
+                && !claim.address().equals(node.config().address())) {
+            notices.onDuplicate(claim);
+            node.send(voter, new ControlMessage.IdInUse(claim.claimant(), claim.address()));
+        }
     }
 
     private void onMetadata() {
@@ -143,6 +159,7 @@ public final class Engine implements Broker {
     public void tick() {
         node.contact().tick();
         suspicions.tick();
+        notices.tick();
         feed.tick();
         admin.tick();
         producerIds.tick();
@@ -205,7 +222,13 @@ public final class Engine implements Broker {
         Telemetry telemetry = node.telemetry();
         return new BrokerStatus(
                 standing,
-                Readiness.reasonsAgainst(standing, topology.node(nodeId()), replicas, comeback.isUnderWay(topology)),
+                Stream.concat(
+                                notices.rejections().stream(),
+                                Readiness.reasonsAgainst(
+                                        standing, topology.node(nodeId()), replicas, comeback.isUnderWay(topology))
+                                        .stream())
+                        .toList(),
+                notices.duplicates(),
                 space,
                 replicas,
                 telemetry.counters(),

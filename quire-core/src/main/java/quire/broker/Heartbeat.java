@@ -28,6 +28,10 @@ final class Heartbeat {
         sendPong(controller, space);
     }
 
+    boolean isStopping() {
+        return stopping;
+    }
+
     /** Doesn't wait for the next ping. */
     void announceStop(Store.Space space) {
         stopping = true;

@@ -1,6 +1,7 @@
 package quire.broker;
 
 import java.util.concurrent.Executor;
+import quire.model.Bookmark;
 import quire.model.Network;
 import quire.model.Topology;
 
@@ -26,6 +27,12 @@ public interface Host extends Network {
 
     /** Called on the maintenance thread. It needn't be durable, or even succeed. */
     void saveCatalog(byte[] image);
+
+    /** What {@link #saveBookmark} was given for this cluster, last or earlier, or none. Called once, at the start. */
+    Bookmark savedBookmark(long clusterId);
+
+    /** Doesn't block. It needn't be durable, or even succeed. */
+    void saveBookmark(long clusterId, Bookmark bookmark);
 
     /** The node can't safely go on. The reason is one line for the operator. */
     void fail(String reason);

@@ -47,6 +47,10 @@ final class Journals implements Store.Listener, ClusterState.Observer {
     /** Only for a node that is registered, whose table is then newer than its disk. */
     void align(Topology topology) {
         Set<Integer> onDisk = Set.copyOf(node.store().journals());
+        // Such a journal was made in a history whose loss an operator has accepted.
+        node.store().journals().stream()
+                .filter(id -> id >= topology.journals().size())
+                .forEach(this::drop);
         for (JournalRow row : topology.journals()) {
             boolean belongsHere = row.replicas().contains(node.self().node());
             if (onDisk.contains(row.id()) && (!belongsHere || predatesLoss(row))) {

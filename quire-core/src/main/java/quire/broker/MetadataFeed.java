@@ -11,6 +11,7 @@ import quire.controller.ControlMessage.Knock;
 import quire.controller.ControlMessage.Offer;
 import quire.controller.ControlMessage.Outset;
 import quire.controller.ControlMessage.Pull;
+import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -27,6 +28,7 @@ final class MetadataFeed {
     private final Runnable onAdvance;
     private final Set<Integer> foreignVoters = new HashSet<>();
     private final CatalogCache cache;
+    private final LocalHistory history;
     /** What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. */
     private CatalogImage saved;
 
@@ -41,6 +43,7 @@ final class MetadataFeed {
         this.topics = topics;
         this.onAdvance = onAdvance;
         this.cache = new CatalogCache(node);
+        this.history = new LocalHistory(cluster, node.store(), node.host());
         this.saved = CatalogImage.decode(node.host().savedCatalog());
     }
 
@@ -54,8 +57,7 @@ final class MetadataFeed {
         if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController() && !isPullOverdue())) {
             return;
         }
-        Hello hello = new Hello(
-                node.store().clusterId(), node.config().address(), node.config().rack());
+        Hello hello = hello();
         node.config().voters().forEach(voter -> node.send(voter, hello));
         if (isRegistered()) {
             cluster.topology().journals().stream()
@@ -66,13 +68,29 @@ final class MetadataFeed {
         }
     }
 
+    private Hello hello() {
+        return new Hello(
+                node.store().clusterId(), node.config().address(), node.config().rack(), history.describe());
+    }
+
+    /** Returns false if the controller belongs to another cluster. One that knows less than this node is told so. */
+    boolean onPing(int controller, long clusterId, Bookmark theirs) {
+        if (!onOffer(controller, clusterId, theirs.version())) {
+            return false;
+        }
+        if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
+            node.send(controller, hello());
+        }
+        return true;
+    }
+
     /** A voter that doesn't know this incarnation may be far behind, and all the topics would then come as commits. */
     void onOffer(int voter, Offer offer) {
         onOffer(voter, offer.clusterId(), offer.registered() || cluster.version() > 0 ? offer.version() : 0);
     }
 
     /** A voter has metadata up to a version. Returns false if it belongs to another cluster. */
-    boolean onOffer(int voter, long clusterId, long version) {
+    private boolean onOffer(int voter, long clusterId, long version) {
         if (node.store().clusterId() != 0 && node.store().clusterId() != clusterId) {
             onForeignNode(voter);
             return false;
@@ -83,7 +101,7 @@ final class MetadataFeed {
             pulledFrom = voter;
             offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
-            node.send(voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.version()));
+            node.send(voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.bookmark()));
         }
         return true;
     }
@@ -155,6 +173,9 @@ final class MetadataFeed {
     private void advanced() {
         if (node.store().clusterId() == 0) {
             node.store().joinCluster(cluster.clusterId());
+        }
+        if (isRegistered()) {
+            history.advanced();
         }
         onAdvance.run();
     }

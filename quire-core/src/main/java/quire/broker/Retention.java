@@ -65,11 +65,12 @@ final class Retention {
 
     /** A little after the limit is passed, so that a busy partition is trimmed in steps and not batch by batch. */
     private long dueMillis(Partition partition) {
-        long number = Topic.numberOf(partition.id());
-        Topic topic = node.cluster().catalog().topic(number);
-        if (topic == null || Topic.indexOf(partition.id()) >= topic.partitionCount()) {
+        Topic topic = node.cluster().catalog().topicOfPartition(partition.id());
+        if (topic == null) {
             // A replica may get a partition's batches before the metadata that tells of the partition.
-            return node.cluster().catalog().isDeleted(number) ? 0 : clock.nowMillis() + RECHECK_MILLIS;
+            boolean isGone =
+                    Topic.numberOf(partition.id()) < node.cluster().catalog().nextTopicNumber();
+            return isGone ? 0 : clock.nowMillis() + RECHECK_MILLIS;
         }
         if (partition.isEmpty()) {
             return NEVER;
@@ -99,7 +100,7 @@ final class Retention {
         List<Cut> cuts = new ArrayList<>();
         List<Long> deleted = new ArrayList<>();
         for (Partition partition : takeDue(now)) {
-            if (node.cluster().catalog().topic(Topic.numberOf(partition.id())) instanceof Topic topic) {
+            if (node.cluster().catalog().topicOfPartition(partition.id()) instanceof Topic topic) {
                 cuts.add(cutByLimits(partition, topic, now));
             } else {
                 deleted.add(partition.id());

@@ -2,11 +2,7 @@ package quire.controller;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quire.controller.ControlMessage.AboutJournal;
 import quire.controller.ControlMessage.AdminReply;
 import quire.controller.ControlMessage.AdminRequest;
@@ -29,11 +25,9 @@ import quire.model.Ticks;
  * together, on the committed state, and becomes the next. Nodes repeat their requests, so nothing here need survive.
  */
 final class ActiveController {
-    private static final Logger LOG = LoggerFactory.getLogger(ActiveController.class);
+
     private static final int PING_TICKS = 2;
     private static final int BALANCE_TICKS = Ticks.PER_SECOND;
-
-    private record Greeting(Member member, Hello hello) {}
 
     private final ControllerConfig config;
     private final long term;
@@ -45,7 +39,8 @@ final class ActiveController {
     private final FailureDetector detector;
     private final Elections elections;
     private final Balancing balancing;
-    private final Map<Integer, Greeting> hellos = new TreeMap<>();
+    private final HistoryGuard history;
+    private final Registrations registrations;
     private final JournalRequests journalRequests = new JournalRequests();
     private final AdminQueue adminRequests;
     private final NameReuse nameReuse;
@@ -63,7 +58,9 @@ final class ActiveController {
             ClusterState state,
             Quorum quorum,
             Network network,
-            Executor thread) {
+            Executor thread,
+            IdFloors floors,
+            DuplicateIds duplicates) {
         this.config = config;
         this.term = term;
         this.clusterId = clusterId;
@@ -76,6 +73,8 @@ final class ActiveController {
         this.elections = new Elections(detector, balancing);
         this.nameReuse = new NameReuse(state);
         this.adminRequests = new AdminQueue(state.catalog().tenants());
+        this.history = new HistoryGuard(state, floors, term);
+        this.registrations = new Registrations(detector, duplicates, network);
     }
 
     /** The silence that led to this election needn't be waited out a second time. */
@@ -90,13 +89,45 @@ final class ActiveController {
         retired = true;
     }
 
+    HistoryGuard history() {
+        return history;
+    }
+
+    /** Returns false if the node belongs to another cluster, or must start again. */
+    boolean checkHistory(NodeHello asking) {
+        if (asking.hello().clusterId() != 0 && asking.hello().clusterId() != clusterId) {
+            return false;
+        }
+        history.hear(asking);
+        if (history.isStranded(asking)) {
+            reject(
+                    asking,
+                    true,
+                    "this node runs on metadata that the controllers have lost, and an operator has accepted the loss; start it again with the same disk, and it will catch up");
+            return false;
+        }
+        if (!history.haltedFor().isEmpty()) {
+            reject(asking, false, history.haltedFor());
+        }
+        return true;
+    }
+
+    private void reject(NodeHello asking, boolean fatal, String reason) {
+        network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), fatal, reason));
+    }
+
     void receive(Member from, ControlMessage.ToController message) {
-        NodeInfo node = state.topology().node(from.node());
-        if (node == null || !node.member().equals(from)) {
-            if (message instanceof Hello hello && (hello.clusterId() == 0 || hello.clusterId() == clusterId)) {
-                hellos.put(from.node(), new Greeting(from, hello));
+        if (message instanceof Hello hello) {
+            var asking = new NodeHello(from, hello);
+            if (checkHistory(asking) && !state.topology().isRegistered(from)) {
+                registrations.add(asking);
                 decideSoon();
             }
+            return;
+        }
+        NodeInfo node = state.topology().node(from.node());
+        if (node == null || !node.member().equals(from)) {
+
             return;
         }
         switch (message) {
@@ -135,9 +166,10 @@ final class ActiveController {
         detector.tick();
         adminRequests.tick();
         journalRequests.tick();
-        if (tick % PING_TICKS == 0) {
+        // Nodes must not take a halted controller for one that is up to date.
+        if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
-                network.send(node, new Ping(clusterId, term, state.version(), balancing.relief(node)));
+                network.send(node, new Ping(clusterId, term, state.bookmark(), balancing.relief(node)));
             }
         }
         tick++;
@@ -172,6 +204,17 @@ final class ActiveController {
         if (state.clusterId() == 0) {
             draft.add(new Change.Founded(clusterId));
         }
+        if (history.isEraDue()) {
+            history.beginEra(draft);
+            registrations.clear();
+            commit(draft.changes(), List.of());
+            return;
+        }
+        List<NodeHello> objections = history.objections();
+        if (!objections.isEmpty()) {
+            haltUnlessDeposed(objections);
+            return;
+        }
         decideLiveness(draft);
         // A follower that has asked to join may be needed if a node has just been lost.
         if (journalRequests.isDue() || !draft.changes().isEmpty()) {
@@ -182,40 +225,41 @@ final class ActiveController {
             balanceDue = false;
             balance(draft);
         }
-        List<AdminQueue.Answer> replies = administer(draft);
-        commit(draft.changes(), replies);
+        if (history.hasBegunTenure()) {
+            List<AdminQueue.Answer> replies = administer(draft);
+            draft.journals().stream()
+                    .skip(state.topology().journals().size())
+                    .forEach(row -> draft.put(row.bornIn(state.lineage().era().number())));
+            commit(draft.changes(), replies);
+        } else if (!draft.changes().isEmpty() || !adminRequests.isEmpty()) {
+            draft.add(history.beginTenure());
+            decisionDue = !adminRequests.isEmpty();
+            commit(draft.changes(), List.of());
+        }
+    }
+
+    private void haltUnlessDeposed(List<NodeHello> objections) {
+        if (history.haltedFor().isEmpty()) {
+            busy = true;
+            quorum.confirmLeadership()
+                    .whenCompleteAsync(
+                            (_, failure) -> {
+                                busy = false;
+                                if (failure == null && !retired) {
+                                    history.confirmed(objections);
+                                }
+                            },
+                            thread);
+        }
     }
 
     private void decideLiveness(Draft draft) {
-        hellos.values().forEach(greeting -> register(greeting.member(), greeting.hello(), draft));
-        hellos.clear();
+        registrations.decide(draft);
         for (NodeInfo node : detector.verdicts(draft.nodes())) {
             if (node.liveness() == NodeInfo.Liveness.LIVE) {
                 detector.putOnProbation(node.id());
             }
             draft.put(node);
-        }
-    }
-
-    private void register(Member member, Hello hello, Draft draft) {
-        NodeInfo known = draft.topology().node(member.node());
-        if (known != null && known.isRunning() && !known.address().equals(hello.address())) {
-            LOG.warn(
-                    "Not registering {} as node {}, which is running at {}",
-                    hello.address(),
-                    known.id(),
-                    known.address());
-            return;
-        }
-        draft.put(new NodeInfo(
-                member,
-                hello.address(),
-                hello.rack(),
-                NodeInfo.Liveness.LIVE,
-                known == null ? NodeInfo.Duty.NORMAL : known.duty()));
-        detector.putOnProbation(member.node());
-        if (known != null) {
-            detector.started(member);
         }
     }
 
@@ -249,7 +293,9 @@ final class ActiveController {
         }
         busy = true;
         long version = state.version() + (changes.isEmpty() ? 0 : 1);
-        byte[] changeSet = changes.isEmpty() ? lastCommitted : new ChangeSet(version, changes).encode();
+        byte[] changeSet = changes.isEmpty()
+                ? lastCommitted
+                : new ChangeSet(version, state.lineage().latest().id(), changes).encode();
         // Even an answer that changes nothing is wrong if it comes from a deposed controller.
         var done = changes.isEmpty() ? quorum.confirmLeadership() : quorum.append(changeSet);
         done.whenCompleteAsync(

@@ -107,7 +107,9 @@ final class CatalogEditor {
             return AdminResult.ok(topic.number());
         }
         AdminResult room = checkRoom(topic.name(), topic.partitionCount(), command.partitions());
-        return room.isOk() ? put(grown(topic, command.partitions())) : room;
+        return room.isOk()
+                ? put(grown(topic, command.partitions()).numberedFrom(topic.partitionCount(), nextTopicNumber++))
+                : room;
     }
 
     AdminResult configure(ConfigureTopic command) {

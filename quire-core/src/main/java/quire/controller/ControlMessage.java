@@ -4,11 +4,13 @@ import java.util.List;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.CatalogImage;
 import quire.model.JournalRequest;
 import quire.model.MalformedException;
+import quire.model.Member;
 import quire.model.Message;
 
 /** Between a node and the controllers. */
@@ -23,8 +25,21 @@ public sealed interface ControlMessage extends Message {
     /** Sent by a node, to be handled by the controller on the receiving node. */
     sealed interface ToController extends ControlMessage {}
 
-    /** To every voter, from a node that isn't registered or hears no active controller. */
-    record Hello(long clusterId, Address address, String rack) implements ToController {}
+    /** To every voter, from a node that isn't registered, hears no active controller or knows more than that does. */
+    record Hello(long clusterId, Address address, String rack, NodeHistory history) implements ToController {}
+
+    /** From a voter to a node: another process has said hello with its id. */
+    record IdClaimed(Member claimant, Address address) implements ControlMessage {}
+
+    /** The answer to {@link IdClaimed}, from a node that means to go on running. */
+    record IdInUse(Member claimant, Address address) implements ToController {}
+
+    /**
+     * Why a {@link Hello} gets nowhere, in words for the operator.
+     *
+     * @param fatal whether the process must end, since waiting won't help
+     */
+    record Rejection(Member of, boolean fatal, String reason) implements ControlMessage {}
 
     /**
      * The answer to a {@link Ping}.
@@ -33,8 +48,8 @@ public sealed interface ControlMessage extends Message {
      */
     record Pong(boolean stopping, long version, NodeReport report) implements ToController {}
 
-    /** Asks any voter for the metadata after a version. */
-    record Pull(long version) implements ToController {}
+    /** Asks any voter for the metadata after a state. One whose history lacks that state stays silent. */
+    record Pull(Bookmark after) implements ToController {}
 
     /** The same from a node that has no metadata yet, with the digests of the catalog image on its disk. */
     record FirstPull(List<byte[]> digests) implements ToController {}
@@ -63,7 +78,7 @@ public sealed interface ControlMessage extends Message {
      *
      * @param relief how far this node has been relieved of its share
      */
-    record Ping(long clusterId, long term, long version, int relief) implements ControlMessage {
+    record Ping(long clusterId, long term, Bookmark metadata, int relief) implements ControlMessage {
         public static final int RELIEF_UNKNOWN = -1;
     }
 
@@ -102,11 +117,25 @@ public sealed interface ControlMessage extends Message {
     @Override
     default void write(ByteWriter out) {
         switch (this) {
-            case Hello m ->
+            case Hello m -> {
                 m.address().write(out.int8(FIRST_TAG).int64(m.clusterId()).string(m.rack()));
+                m.history().write(out);
+            }
+            case IdClaimed m -> {
+                m.claimant().write(out.int8(FIRST_TAG + 20));
+                m.address().write(out);
+            }
+            case IdInUse m -> {
+                m.claimant().write(out.int8(FIRST_TAG + 21));
+                m.address().write(out);
+            }
+            case Rejection m -> {
+                m.of().write(out.int8(FIRST_TAG + 22));
+                out.bool(m.fatal()).string(m.reason());
+            }
             case Pong m ->
                 m.report().write(out.int8(FIRST_TAG + 1).bool(m.stopping()).int64(m.version()));
-            case Pull m -> out.int8(FIRST_TAG + 2).int64(m.version());
+            case Pull m -> m.after().write(out.int8(FIRST_TAG + 2));
             case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
             case AdminRequest m ->
                 out.int8(FIRST_TAG + 4)
@@ -117,10 +146,8 @@ public sealed interface ControlMessage extends Message {
             case Offer m ->
                 out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
             case Ping m ->
-                out.int8(FIRST_TAG + 6)
-                        .int64(m.clusterId())
-                        .int64(m.term())
-                        .int64(m.version())
+                m.metadata()
+                        .write(out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()))
                         .int32(m.relief());
             case Commit m -> out.int8(FIRST_TAG + 7).bytes(m.changeSet());
             case Backlog m ->
@@ -139,11 +166,11 @@ public sealed interface ControlMessage extends Message {
         return switch (tag - FIRST_TAG) {
             case 0 -> readHello(in);
             case 1 -> new Pong(in.bool(), in.int64(), NodeReport.read(in));
-            case 2 -> new Pull(in.int64());
+            case 2 -> new Pull(Bookmark.read(in));
             case 3 -> new AboutJournal(JournalRequest.read(in));
             case 4 -> new AdminRequest(in.int64(), in.int64(), in.string(), in.list(AdminCommand::read));
             case 5 -> new Offer(in.int64(), in.int64(), in.bool());
-            case 6 -> new Ping(in.int64(), in.int64(), in.int64(), in.int32());
+            case 6 -> new Ping(in.int64(), in.int64(), Bookmark.read(in), in.int32());
             case 7 -> new Commit(in.bytes());
             case 8 -> new Backlog(in.bytes(), in.list(ByteReader::bytes));
             case 9 -> new AdminReply(in.int64(), in.int64(), in.list(AdminResult::read));
@@ -151,6 +178,9 @@ public sealed interface ControlMessage extends Message {
             case 11 -> new Knock(in.bool());
             case 12 -> new FirstPull(in.list(ByteReader::bytes));
             case 13 -> new Outset(in.bytes(), CatalogImage.Difference.read(in));
+            case 20 -> new IdClaimed(Member.read(in), Address.read(in));
+            case 21 -> new IdInUse(Member.read(in), Address.read(in));
+            case 22 -> new Rejection(Member.read(in), in.bool(), in.string());
             default -> throw new MalformedException("unknown kind of control message " + tag);
         };
     }
@@ -158,6 +188,6 @@ public sealed interface ControlMessage extends Message {
     private static Hello readHello(ByteReader in) {
         long clusterId = in.int64();
         String rack = in.string();
-        return new Hello(clusterId, Address.read(in), rack);
+        return new Hello(clusterId, Address.read(in), rack, NodeHistory.read(in));
     }
 }

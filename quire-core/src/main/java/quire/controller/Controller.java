@@ -2,6 +2,8 @@ package quire.controller;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,11 +14,13 @@ import quire.controller.ControlMessage.Hello;
 import quire.controller.ControlMessage.Offer;
 import quire.controller.ControlMessage.Outset;
 import quire.controller.ControlMessage.Pull;
+import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Network;
+import quire.model.Ticks;
 
 /**
  * One voter of the controller quorum. Every voter keeps the committed metadata and hands it to nodes that ask, so a node
@@ -30,6 +34,14 @@ public final class Controller implements Quorum.Listener {
     private final Quorum quorum;
     private final Network network;
     private final Executor thread;
+    private final IdFloors floors;
+    private final DuplicateIds duplicates;
+
+    /** Since a little while ago, so that a controller's first decision already takes account of what the nodes know. */
+    private final Map<Integer, NodeHello> recentHellos = new TreeMap<>();
+
+    private long tick;
+    private volatile String haltedFor = "";
     private ClusterState state = new ClusterState();
 
     /** The latest commits, the last of which made the present version. */
@@ -43,21 +55,33 @@ public final class Controller implements Quorum.Listener {
     private long ticksSincePredecessor;
 
     /** @param thread runs tasks on the controller's one thread */
-    public Controller(ControllerConfig config, Quorum quorum, Network network, Executor thread) {
+    public Controller(ControllerConfig config, Quorum quorum, Network network, Executor thread, IdFloors floors) {
         this.config = config;
         this.quorum = quorum;
         this.network = network;
         this.thread = thread;
+        this.floors = floors;
+        this.duplicates = new DuplicateIds(network);
     }
 
     public void receive(Member from, ControlMessage.ToController message) {
-        if (message instanceof Pull(long version)) {
-            sendBacklog(from.node(), version);
+        if (message instanceof Pull(Bookmark after)) {
+            if (state.includes(after)) {
+                sendBacklog(from.node(), after.version());
+            }
+            return;
+        }
+        if (message instanceof ControlMessage.IdInUse answer) {
+            duplicates.onIdInUse(from, answer, state.topology());
             return;
         }
         if (message instanceof FirstPull(var digests)) {
             network.send(from.node(), new Outset(state.outline(), image().beyond(digests)));
             return;
+        }
+        if (message instanceof Hello hello) {
+            recentHellos.put(from.node(), new NodeHello(from, hello));
+            duplicates.onHello(from, hello.address(), state.topology());
         }
         if (message instanceof Hello && state.clusterId() != 0) {
             boolean registered = state.topology().isRegistered(from);
@@ -83,8 +107,25 @@ public final class Controller implements Quorum.Listener {
 
     public void tick() {
         ticksSincePredecessor++;
+        duplicates.tick();
+        if (++tick % (5 * Ticks.PER_SECOND) == 0) {
+            recentHellos.clear();
+        }
         if (active != null) {
             active.tick();
+        }
+        haltedFor = active == null ? "" : active.history().haltedFor();
+    }
+
+    /** Why this controller, though it leads, waits for an operator; empty if it doesn't. Any thread may call it. */
+    public String haltedFor() {
+        return haltedFor;
+    }
+
+    /** Ends that wait, by giving up what only the nodes knew. */
+    public void acceptLoss() {
+        if (active != null) {
+            active.history().acceptLoss();
         }
     }
 
@@ -146,7 +187,8 @@ public final class Controller implements Quorum.Listener {
     public void leading(long term, long clusterId) {
         notLeading();
         LOG.info("This node is now the active controller, in term {}", term);
-        active = new ActiveController(config, term, clusterId, state, quorum, network, thread);
+        active = new ActiveController(config, term, clusterId, state, quorum, network, thread, floors, duplicates);
+        recentHellos.values().forEach(active::checkHistory);
         if (predecessor != null) {
             active.succeeds(predecessor, ticksSincePredecessor);
         }

@@ -106,6 +106,10 @@ final class FailureDetector {
         return silentTicks(node) <= STRAGGLER_TICKS;
     }
 
+    boolean heardWithin(NodeInfo node, int seconds) {
+        return silentTicks(node) <= (long) seconds * Ticks.PER_SECOND;
+    }
+
     void started(Member member) {
         startTicks.put(member.node(), tick);
     }

@@ -8,6 +8,14 @@ public interface Quorum {
     int MAX_COMMAND_BYTES = 3 << 20;
 
     /**
+     * When an operator lets the quorum go on without entries that it may have committed, its terms jump past the next
+     * multiple of this. So whoever leads next can tell, whatever crashes in between.
+     */
+    long TERMS_PER_LOSS = 1_000_000;
+
+    /** Ends every reason for waiting that only an operator can remove. */
+    String ASK_OPERATOR = "see what `quire controller accept-loss` would give up";
+    /**
      * Appends a command. Completes once it is committed and {@link Listener#apply} has run for it here. A failure means
      * "unknown": the command may still commit. It always completes, at the latest soon after leadership is lost.
      */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.JournalRequest.ReportLog;
@@ -50,6 +51,9 @@ final class Recovery {
     /** The row's next state, or nothing while it must wait. */
     Optional<JournalRow> elect(JournalRow row, Topology topology) {
         List<Answer> answers = answers(row, topology);
+        if (row.isUnverified()) {
+            return electUnverified(row, answers, topology);
+        }
         List<Answer> fromMembers = answers.stream()
                 .filter(answer -> row.memberOn(answer.from().node()) != null)
                 .toList();
@@ -82,6 +86,45 @@ final class Recovery {
                     longest.from().node());
         }
         return Optional.of(crown(longest, row));
+    }
+
+    /**
+     * Nobody knows who was last in sync, but it was two of the three replicas, so one of any two logs is complete. A single log
+     * will do if it was in sync when last heard of, and no node is left to hear from.
+     */
+    private Optional<JournalRow> electUnverified(JournalRow row, List<Answer> answers, Topology topology) {
+        List<NodeInfo> absent = topology.nodes().values().stream()
+                .filter(node -> !node.isRunning())
+                .toList();
+        if (mayYetHearMore(row, answers, topology) || absent.stream().anyMatch(detector::mayBeStarting)) {
+            return Optional.empty();
+        }
+        List<Answer> logs =
+                answers.stream().filter(answer -> answer.log().end() > 0).toList();
+        boolean enough = logs.size() >= JournalRow.MIN_COPIES
+                || (absent.isEmpty() && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
+        return enough ? Optional.of(crown(Collections.max(logs, BY_LENGTH), settled(row, answers))) : Optional.empty();
+    }
+
+    /** Gives an unverified journal to the nodes with the longest logs. Only those that hold one can vouch for anything. */
+    private static JournalRow settled(JournalRow row, List<Answer> answers) {
+        List<Member> members = new ArrayList<>();
+        for (Answer answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
+            members.add(
+                    answer.log().end() > 0
+                            ? answer.from().withoutIncarnation()
+                            : answer.from().withoutDisk());
+        }
+        List<Integer> chosen = Stream.concat(members.stream().map(Member::node), row.replicas().stream())
+                .distinct()
+                .limit(JournalRow.COPIES)
+                .toList();
+
+        if (members.size() < JournalRow.MIN_COPIES) {
+            members.add(Member.placeholder(chosen.get(1)));
+        }
+        return row.withReplicas(row.replicas().stream().filter(chosen::contains).toList(), JournalRow.NOBODY)
+                .withInSync(members.stream().limit(JournalRow.COPIES).toList());
     }
 
     private boolean mayYetHearMore(JournalRow row, List<Answer> answers, Topology topology) {
@@ -121,9 +164,11 @@ final class Recovery {
     }
 
     Optional<JournalRow> electAcceptingLoss(JournalRow row, Topology topology) {
-        return answers(row, topology).stream()
+        List<Answer> answers = answers(row, topology);
+        return answers.stream()
                 .max(BY_LENGTH)
-                .map(longest -> crown(longest, row).withLossAccepted());
+                .map(longest -> crown(longest, row.isUnverified() ? settled(row, answers) : row)
+                        .withLossAccepted());
     }
 
     private List<Answer> answers(JournalRow row, Topology topology) {

@@ -27,6 +27,7 @@ public final class Catalog {
             new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
     private final Map<Long, Topic> byNumber = new ConcurrentHashMap<>();
+    private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
     private volatile long nextTopicNumber = 1;
@@ -50,8 +51,15 @@ public final class Catalog {
         return byName.get(name);
     }
 
+    /** By its own number, or by one that it got as it grew. */
     public @Nullable Topic topic(long number) {
-        return byNumber.get(number);
+        Topic topic = byNumber.get(number);
+        return topic != null ? topic : byAddedNumber.get(number);
+    }
+
+    /** Null if the partition is gone, or this copy hasn't heard of it yet. */
+    public @Nullable Topic topicOfPartition(long partitionId) {
+        return topic(Topic.numberOf(partitionId)) instanceof Topic topic && topic.has(partitionId) ? topic : null;
     }
 
     public @Nullable Topic topic(UUID id) {
@@ -66,7 +74,7 @@ public final class Catalog {
 
     /** True only if this copy has seen the topic's deletion; mere absence from a stale copy is not enough. */
     public boolean isDeleted(long topicNumber) {
-        return topicNumber < nextTopicNumber && !byNumber.containsKey(topicNumber);
+        return topicNumber < nextTopicNumber && topic(topicNumber) == null;
     }
 
     /** Rises with each deletion of a topic. For the writing thread only. */
@@ -101,14 +109,19 @@ public final class Catalog {
         return deletedNameHashes.contains(name.hashCode());
     }
 
+    void skipNumbersBelow(long next) {
+        nextTopicNumber = Math.max(nextTopicNumber, next);
+    }
+
     /** Returns the topic that it replaces. */
     @Nullable
     Topic put(Topic topic) {
         revision++;
         Topic before = byNumber.put(topic.number(), topic);
+        topic.addedNumbers().forEach(added -> byAddedNumber.put(added, topic));
         byName.put(topic.name(), topic);
         byTenant.add(new Owned(topic.tenant(), topic.number()));
-        nextTopicNumber = Math.max(nextTopicNumber, topic.number() + 1);
+        skipNumbersBelow(topic.number() + 1);
         firstProducerIdAfterRebirths = Math.max(firstProducerIdAfterRebirths, topic.firstNewProducerId());
         countPartitions(topic, before == null ? 0 : before.partitionCount(), 1);
         return before;
@@ -119,6 +132,7 @@ public final class Catalog {
         Topic topic = byNumber.remove(number);
         if (topic != null) {
             revision++;
+            topic.addedNumbers().forEach(byAddedNumber::remove);
             byName.remove(topic.name(), topic);
             byTenant.remove(new Owned(topic.tenant(), number));
             countPartitions(topic, 0, -1);

@@ -7,14 +7,21 @@ import java.util.List;
  * late proposals harmless.
  *
  * @param version that of the state after it; the state before it has one less
+ * @param afterTenure the id of the {@link Lineage.Tenure} that made the state before it
  */
-public record ChangeSet(long version, List<Change> changes) {
+public record ChangeSet(long version, long afterTenure, List<Change> changes) {
     private static final int FORMAT = 1;
+
+    /** For a state that no controller has made. */
+    public ChangeSet(long version, List<Change> changes) {
+        this(version, 0, changes);
+    }
 
     public byte[] encode() {
         return new ByteWriter()
                 .int8(FORMAT)
                 .int64(version)
+                .int64(afterTenure)
                 .list(changes, Change::write)
                 .toArray();
     }
@@ -24,6 +31,6 @@ public record ChangeSet(long version, List<Change> changes) {
         if (in.int8() != FORMAT) {
             throw new MalformedException("this metadata change was written by a newer version of Quire");
         }
-        return new ChangeSet(in.int64(), in.list(Change::read));
+        return new ChangeSet(in.int64(), in.int64(), in.list(Change::read));
     }
 }

@@ -17,6 +17,7 @@ public final class ClusterState {
     private volatile long version;
     private volatile long nextProducerId;
     private Receipts receipts = new Receipts();
+    private Lineage lineage = Lineage.EMPTY;
 
     /** Hears of each topic as it changes. */
     public interface Observer {
@@ -56,16 +57,41 @@ public final class ClusterState {
         return receipts;
     }
 
-    /** Returns false, and does nothing, unless the changes were decided on exactly this version. */
+    /** For the advancing thread only. */
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    /** For the advancing thread only. */
+    public Bookmark bookmark() {
+        return new Bookmark(lineage.era().number(), lineage.latest().id(), version);
+    }
+
+    /** Whether this state is the bookmarked one, or came from it. For the advancing thread only. */
+    public boolean includes(Bookmark bookmark) {
+        return lineage.includes(bookmark, version);
+    }
+
+    /** Returns false, and does nothing, unless the changes were decided on exactly this state. */
     public boolean apply(ChangeSet set, Observer observer) {
-        if (set.version() != version + 1) {
+        if (set.version() != version + 1
+                || set.afterTenure() != lineage.latest().id()) {
             return false;
         }
         applyToTopology(set.changes());
         for (Change change : set.changes()) {
             switch (change) {
                 case Change.Founded(long id) -> clusterId = id;
-                case Change.PutTopic(Topic topic) -> observer.topicChanged(catalog.put(topic), topic);
+                case Change.BeginTenure begun -> {
+                    lineage = lineage.with(begun.tenure());
+                    catalog.skipNumbersBelow(begun.nextTopicNumber());
+                    nextProducerId = begun.nextProducerId();
+                }
+                case Change.BeginEra(Lineage.Era era) -> lineage = lineage.with(era);
+                case Change.PutTopic(Topic topic) -> {
+                    observer.topicChanged(catalog.put(topic), topic);
+                    catalog.skipNumbersBelow(topic.lastNumber() + 1);
+                }
                 case Change.RemoveTopic(long number) -> observer.topicChanged(catalog.remove(number), null);
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
@@ -109,15 +135,16 @@ public final class ClusterState {
     }
 
     private byte[] snapshot(Consumer<ByteWriter> catalogWriter, Receipts included) {
-        ByteWriter out =
-                new ByteWriter().int8(FORMAT).int64(version).int64(clusterId).int64(nextProducerId);
+        ByteWriter out = new ByteWriter().int8(FORMAT).int64(version);
+        lineage.write(out);
+        out.int64(clusterId).int64(nextProducerId);
         out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
         catalogWriter.accept(out);
         included.write(out);
         return out.toArray();
     }
 
-    /** Jumps ahead to a snapshot. Returns false, and does nothing, if it is no newer than this state. */
+    /** Jumps ahead to a snapshot. Returns false, and does nothing, unless it came from this state. */
     public boolean advanceTo(byte[] snapshot, Observer observer) {
         return advanceTo(snapshot, CatalogImage.Rows.NONE, observer);
     }
@@ -129,9 +156,11 @@ public final class ClusterState {
             throw new MalformedException("this metadata snapshot was written by a newer version of Quire");
         }
         long newVersion = in.int64();
-        if (newVersion <= version) {
+        Lineage newLineage = Lineage.read(in);
+        if (newVersion <= version || !newLineage.includes(bookmark(), newVersion)) {
             return false;
         }
+        lineage = newLineage;
         clusterId = in.int64();
         nextProducerId = in.int64();
         var nodes = new TreeMap<Integer, NodeInfo>();

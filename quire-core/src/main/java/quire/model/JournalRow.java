@@ -69,6 +69,27 @@ public record JournalRow(
         return member != null && !member.isPlaceholder() && inSync.stream().anyMatch(Member::isPlaceholder);
     }
 
+    /**
+     * Whether the row is from before a loss of metadata, so that only the logs can tell who holds the journal. Meanwhile every
+     * node that has one is among its replicas.
+     */
+    public boolean isUnverified() {
+        return !hasLeader()
+                && inSync.stream().allMatch(member -> member.incarnation() == 0)
+                && !inSync.stream().allMatch(Member::isPlaceholder);
+    }
+
+    /** Makes it {@linkplain #isUnverified unverified}, in an epoch above all that were lost. */
+    public JournalRow unverified(int newEpoch) {
+        List<Member> members = inSync.stream().map(Member::withoutIncarnation).toList();
+        return new JournalRow(id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch);
+    }
+
+    /** For a new journal. Lost metadata may have had one with its id, whose logs and epochs must not pass for this one's. */
+    public JournalRow bornIn(int era) {
+        return new JournalRow(id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era);
+    }
+
     public JournalRow withLeader(int newLeader) {
         return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch);
     }

@@ -17,6 +17,11 @@ public record Member(int node, long incarnation, long disk) {
         return new Member(node, incarnation, 0);
     }
 
+    /** The same disk, whichever run has it. */
+    public Member withoutIncarnation() {
+        return new Member(node, 0, disk);
+    }
+
     boolean isPlaceholder() {
         return equals(placeholder(node));
     }

@@ -3,4 +3,9 @@ package quire.model;
 /** Sends messages to nodes, the sender's own included. Never blocks, and drops what it can't deliver. */
 public interface Network {
     void send(int node, Message message);
+
+    /** Reaches even a process that isn't the one known by its id, if it has called. The message may go to that one instead. */
+    default void reply(Member caller, Message message) {
+        send(caller.node(), message);
+    }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.LongStream;
 
 /** A topic in the catalog. Immutable, and small, since there are tens of thousands. */
 public final class Topic {
@@ -26,12 +27,16 @@ public final class Topic {
     private final long salt;
     private final long firstNewProducerId;
     private final int[] journals;
+
+    /** The id of the first partition that each growth added. */
+    private final long[] additions;
+
     private final Map<String, String> settings;
     private final long retentionMillis;
     private final long retentionBytes;
 
     /**
-     * @param number counts topics from 1 and is never reused, so neither are partition ids
+     * @param number rises from topic to topic and is never reused, so neither are partition ids
      * @param salt the random half of the topic's Kafka id
      * @param firstNewProducerId see {@link #firstNewProducerId()}
      * @param journals each partition's journal
@@ -44,12 +49,24 @@ public final class Topic {
             long firstNewProducerId,
             int[] journals,
             Map<String, String> settings) {
+        this(name, number, salt, firstNewProducerId, journals, new long[0], settings);
+    }
+
+    private Topic(
+            String name,
+            long number,
+            long salt,
+            long firstNewProducerId,
+            int[] journals,
+            long[] additions,
+            Map<String, String> settings) {
         this.name = name;
         this.tenant = name.equals(GROUPS) ? GROUPS : tenantOf(name);
         this.number = number;
         this.salt = salt;
         this.firstNewProducerId = firstNewProducerId;
         this.journals = journals;
+        this.additions = additions;
         this.settings = Map.copyOf(settings);
         this.retentionMillis = numericSetting(RETENTION_MS, DEFAULT_RETENTION_MILLIS);
         this.retentionBytes = numericSetting(RETENTION_BYTES, UNLIMITED);
@@ -98,7 +115,39 @@ public final class Topic {
     }
 
     public long partitionId(int index) {
-        return number << INDEX_BITS | index;
+        int low = 0;
+        int high = additions.length;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (indexOf(additions[middle]) <= index) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return (low == 0 ? number : numberOf(additions[low - 1])) << INDEX_BITS | index;
+    }
+
+    boolean has(long partitionId) {
+        return indexOf(partitionId) < partitionCount() && partitionId(indexOf(partitionId)) == partitionId;
+    }
+
+    LongStream addedNumbers() {
+        return Arrays.stream(additions).map(Topic::numberOf);
+    }
+
+    long lastNumber() {
+        return additions.length == 0 ? number : numberOf(additions[additions.length - 1]);
+    }
+
+    /**
+     * Gives the partitions from an index on a number of their own. Had they the topic's, a growth that the controllers have
+     * lost and a later one would give the same ids.
+     */
+    public Topic numberedFrom(int index, long addedNumber) {
+        long[] more = Arrays.copyOf(additions, additions.length + 1);
+        more[additions.length] = addedNumber << INDEX_BITS | index;
+        return new Topic(name, number, salt, firstNewProducerId, journals, more, settings);
     }
 
     public int journalOf(int index) {
@@ -120,17 +169,21 @@ public final class Topic {
     }
 
     public Topic withJournals(int[] newJournals) {
-        return new Topic(name, number, salt, firstNewProducerId, newJournals, settings);
+        return new Topic(name, number, salt, firstNewProducerId, newJournals, additions, settings);
     }
 
     public Topic withSettings(Map<String, String> newSettings) {
-        return new Topic(name, number, salt, firstNewProducerId, journals, newSettings);
+        return new Topic(name, number, salt, firstNewProducerId, journals, additions, newSettings);
     }
 
     public void write(ByteWriter out) {
         out.string(name).int64(number).int64(salt).int64(firstNewProducerId).int32(journals.length);
         for (int journal : journals) {
             out.int32(journal);
+        }
+        out.int32(additions.length);
+        for (long first : additions) {
+            out.int64(first);
         }
         out.strings(settings);
     }
@@ -142,7 +195,9 @@ public final class Topic {
         long firstNewProducerId = in.int64();
         int[] journals = new int[in.count()];
         Arrays.setAll(journals, _ -> in.int32());
-        return new Topic(name, number, salt, firstNewProducerId, journals, in.strings());
+        long[] additions = new long[in.count()];
+        Arrays.setAll(additions, _ -> in.int64());
+        return new Topic(name, number, salt, firstNewProducerId, journals, additions, in.strings());
     }
 
     private long numericSetting(String key, long fallback) {

@@ -48,13 +48,18 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
                     ? ""
                     : "one of nodes " + others + " to run and catch up, since a write needs two copies";
         }
+        if (row.isUnverified()) {
+            return "two logs to compare, since the controllers have lost metadata: start every node that is down, and if no second"
+                    + " copy turns up, see `quire journal accept-loss`";
+        }
         List<Integer> members = row.inSync().stream().map(Member::node).sorted().toList();
         List<Integer> down = members.stream()
                 .filter(id -> !(nodes.get(id) instanceof NodeInfo node && node.isRunning()))
                 .toList();
         if (!down.isEmpty()) {
             return "nodes " + down + " to return: the last in sync were " + members
-                    + ", and it takes two of their disks to show which log is complete";
+                    + ", and it takes two of them to show which log is complete"
+                    + (members.size() - down.size() > 0 ? ". If a disk is lost, start its node with an empty one" : "");
         }
         boolean anyIntact =
                 members.stream().anyMatch(id -> nodes.get(id) instanceof NodeInfo node && row.hasDiskOf(node.member()));

@@ -10,14 +10,15 @@ import quire.model.NodeInfo;
  *
  * @param problems the gravest first, each saying who waits for whom; empty if the cluster is healthy
  * @param controller the node that leads the controller quorum, if any does
+ * @param topics null, like {@code partitions}, if the asked node has no metadata yet. It then knows of no journals either.
  */
 public record ClusterReport(
         Health health,
         List<String> problems,
         int askedNode,
         @Nullable Integer controller,
-        int topics,
-        int partitions,
+        @Nullable Integer topics,
+        @Nullable Integer partitions,
         List<Node> nodes,
         List<Journal> journals) {
 

@@ -20,6 +20,7 @@ import quire.http.ClusterReport.NodeState;
 import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.quorum.QuorumStatus;
 import quire.storage.Store;
 
 /** Works out from a {@link Survey} what is wrong, and who waits for whom. */
@@ -47,6 +48,7 @@ final class Diagnosis {
         if (controller == null) {
             grave.add(whyNoController());
         }
+        boolean hasMetadata = !survey.topology().nodes().isEmpty();
         checkWrites(journals);
         nodes.forEach(this::checkNode);
         checkCopies(journals);
@@ -55,8 +57,8 @@ final class Diagnosis {
                 Stream.concat(grave.stream(), lesser.stream()).toList(),
                 askedNode,
                 controller,
-                catalog.topics().size(),
-                catalog.partitionCount(),
+                hasMetadata ? catalog.topics().size() : null,
+                hasMetadata ? catalog.partitionCount() : null,
                 nodes,
                 journals);
     }
@@ -144,6 +146,15 @@ final class Diagnosis {
     }
 
     private String whyNoController() {
+        Optional<String> loss = survey.reports().values().stream()
+                .map(NodeReport::quorum)
+                .filter(Objects::nonNull)
+                .filter(QuorumStatus::needsOperator)
+                .map(QuorumStatus::waitingFor)
+                .findFirst();
+        if (loss.isPresent()) {
+            return "there is no controller, since " + loss.get();
+        }
         List<Integer> voters = survey.voters();
         List<Integer> others =
                 survey.controllers().stream().filter(id -> !voters.contains(id)).toList();
@@ -197,6 +208,7 @@ final class Diagnosis {
         } else if (node.state() == NodeState.NOT_READY) {
             lesser.add(name + " isn't ready: " + Phrases.first(2, report.notReady(), "; "));
         }
+        report.engine().warnings().forEach(warning -> lesser.add(name + " " + warning));
         List<Integer> unmended = report.engine().replicas().stream()
                 .filter(replica -> replica.damage() == Damage.UNMENDED)
                 .map(ReplicaStatus::journal)

@@ -41,9 +41,9 @@ public record NodeReport(
         QuorumStatus quorum = node.quorum().orElse(null);
         var reasons = new ArrayList<String>();
         if (quorum != null && !quorum.mayVote()) {
-            reasons.add("may not vote yet: " + quorum.waitingFor());
+            reasons.add((quorum.needsOperator() ? "" : "may not vote yet: ") + quorum.waitingFor());
         }
-        reasons.addAll(engine.notReady());
+        engine.notReady().stream().filter(reason -> !reasons.contains(reason)).forEach(reasons::add);
         long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
         return new NodeReport(node.broker().nodeId(), uptime, reasons, engine, quorum, node.storage());
     }
@@ -53,7 +53,7 @@ public record NodeReport(
     }
 
     boolean leadsQuorum() {
-        return quorum != null && quorum.leaderId() == id;
+        return quorum != null && quorum.leaderId() == id && !quorum.needsOperator();
     }
 
     public Optional<BrokerStatus.ReplicaStatus> replica(int journal) {

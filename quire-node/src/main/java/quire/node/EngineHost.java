@@ -18,6 +18,7 @@ import quire.broker.EngineConfig;
 import quire.broker.Host;
 import quire.controller.ControlMessage;
 import quire.controller.Controller;
+import quire.model.Bookmark;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.Ticks;
@@ -50,6 +51,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Pace pace = new Pace();
     private final EventLoop loop = Sockets.newLoop("engine", pace);
     private final CatalogFile catalogFile;
+    private final BookmarkFile bookmarkFile;
     private final Executor engineThread;
     private final Executor readers;
     private final Executor maintenance;
@@ -66,6 +68,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         this.engineThread = fuse.guard(loop);
         this.readers = threads("reader", READER_THREADS);
         this.maintenance = threads("maintenance", 1);
+        this.bookmarkFile = new BookmarkFile(config.data(), maintenance);
         this.idleHeap = new IdleHeap(config.id(), Runtime.getRuntime()::totalMemory, System::gc);
         long heapBytes = Runtime.getRuntime().maxMemory();
         long maxDiskBytes = config.settings().get(Settings.DISK_MAX_BYTES);
@@ -194,6 +197,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     @Override
+    public void reply(Member caller, Message message) {
+        links.reply(caller, message);
+    }
+
+    @Override
     public Executor engine() {
         return engineThread;
     }
@@ -226,6 +234,16 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public void saveCatalog(byte[] image) {
         catalogFile.write(image);
+    }
+
+    @Override
+    public Bookmark savedBookmark(long clusterId) {
+        return bookmarkFile.read(clusterId);
+    }
+
+    @Override
+    public void saveBookmark(long clusterId, Bookmark bookmark) {
+        bookmarkFile.write(clusterId, bookmark);
     }
 
     @Override

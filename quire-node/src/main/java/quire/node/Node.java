@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
 import quire.broker.Engine;
+import quire.controller.Quorum;
 import quire.groups.Groups;
 import quire.http.HttpServer;
 import quire.http.NodeView;
@@ -49,6 +50,7 @@ public final class Node implements NodeView {
 
     private Node(NodeConfig config) throws IOException {
         this.config = config;
+        DataFolder.check(config.data());
         this.tls = config.securityFolder().isPresent()
                 ? Tls.watch(config.securityFolder().get())
                 : null;
@@ -129,9 +131,15 @@ public final class Node implements NodeView {
         Map<Integer, Long> logEnds = new TreeMap<>();
         config.controllers().keySet().forEach(id -> logEnds.put(id, -1L));
         status.ifPresent(known -> logEnds.putAll(known.logEndByVoter()));
-        return status.map(known -> new QuorumView(known.leaderId(), known.term(), known.commitIndex(), logEnds))
+        return status.map(
+                        known -> new QuorumView(known.leaderId(), epochOf(known.term()), known.commitIndex(), logEnds))
                 .orElseGet(() -> new QuorumView(
                         broker().controllerId(), 0, broker().cluster().version(), logEnds));
+    }
+
+    /** Kafka's field has 32 bits, and terms leap far beyond that when loss is accepted. */
+    private static long epochOf(long term) {
+        return term / Quorum.TERMS_PER_LOSS + term % Quorum.TERMS_PER_LOSS;
     }
 
     @Override
@@ -146,7 +154,7 @@ public final class Node implements NodeView {
 
     @Override
     public Optional<QuorumStatus> quorum() {
-        return Optional.ofNullable(voter).map(local -> local.quorum().status());
+        return Optional.ofNullable(voter).map(Voter::status);
     }
 
     @Override
@@ -177,7 +185,7 @@ public final class Node implements NodeView {
     @Override
     public void acceptControllerLoss() {
         if (voter != null) {
-            voter.quorum().acceptLoss();
+            voter.acceptLoss();
         }
     }
 }

@@ -1,6 +1,7 @@
 package quire.node;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -13,10 +14,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.controller.Controller;
 import quire.controller.ControllerConfig;
+import quire.controller.IdFloors;
 import quire.controller.Quorum;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.quorum.QuorumConfig;
+import quire.quorum.QuorumStatus;
 import quire.quorum.RatisQuorum;
 import quire.security.Tls;
 
@@ -55,12 +58,27 @@ final class Voter implements Quorum.Listener {
                 settings.get(Settings.JOURNALS),
                 settings.get(Settings.FAILURE_SILENCE_MS),
                 1000L * settings.get(Settings.REBUILD_GRACE_SECONDS));
-        controller.complete(new Controller(rules, quorum, network, guarded));
+        controller.complete(new Controller(
+                rules, quorum, network, guarded, new IdFloors(System::currentTimeMillis, new SecureRandom())));
         thread.scheduleWithFixedDelay(() -> fuse.run(controller.join()::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
     }
 
     RatisQuorum quorum() {
         return quorum;
+    }
+
+    /** A leader that has halted waits for the same word from the operator as a voter that may not vote. */
+    QuorumStatus status() {
+        String haltedFor = controller.join().haltedFor();
+        return haltedFor.isEmpty() ? quorum.status() : quorum.status().heldUpBy(haltedFor);
+    }
+
+    void acceptLoss() {
+        if (controller.join().haltedFor().isEmpty()) {
+            quorum.acceptLoss();
+        } else {
+            submit(Controller::acceptLoss);
+        }
     }
 
     void submit(Consumer<Controller> task) {

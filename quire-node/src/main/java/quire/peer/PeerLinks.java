@@ -51,6 +51,9 @@ public final class PeerLinks implements Network {
     private final Map<Integer, Address> addresses;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
+    /** The connections of processes that have a running node's id, kept only to tell them so. */
+    private final Map<Member, Channel> duplicates = new HashMap<>();
+
     private Topology topology = Topology.EMPTY;
 
     /** @param seeds the nodes whose addresses are known before any metadata is */
@@ -95,6 +98,21 @@ public final class PeerLinks implements Network {
         } else if (addresses.containsKey(node)) {
             link(node, message.lane()).send(message);
         }
+    }
+
+    @Override
+    public void reply(Member caller, Message message) {
+        loop.execute(() -> {
+            if (duplicates.get(caller) instanceof Channel channel) {
+                if (channel.isWritable()) {
+                    ByteBuf frame = channel.alloc().directBuffer();
+                    frames.write(message::write, frame);
+                    channel.writeAndFlush(frame, channel.voidPromise());
+                }
+            } else {
+                send(caller.node(), message);
+            }
+        });
     }
 
     private Link link(int node, Message.Lane lane) {
@@ -162,6 +180,9 @@ public final class PeerLinks implements Network {
         if (known == null || !known.isRunning() || known.address().equals(greeting.address())) {
             addresses.put(from, greeting.address());
             link(from, greeting.lane()).offer(channel, greeting.from());
+        } else if (greeting.lane() == Message.Lane.CONTROL) {
+            duplicates.put(greeting.from(), channel);
+            channel.closeFuture().addListener(_ -> duplicates.remove(greeting.from(), channel));
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.controller.IdFloors;
 
 /**
  * Applies the gate's and the founding's rules to one start of a voter, and saves what they decide before it takes effect.
@@ -85,11 +86,14 @@ final class Gatekeeper {
     /** Returns whether anything changed, in which case another review may get further. */
     boolean review(Report own, LogEnd flushed) throws IOException {
         Survey heard = survey;
-        VoteGate nextGate = gate.review(own, flushed, heard);
+        VoteGate nextGate = gate.review(own, flushed, heard, IdFloors.secondsSinceOrigin(System.currentTimeMillis()));
         Identity next = switch (Founding.decide(own, heard)) {
             case Founding.Stay _ -> identity;
             case Founding.Found _ -> identity.inCluster(RANDOM.nextLong(1, Long.MAX_VALUE));
-            case Founding.Join(long clusterId) -> identity.inCluster(clusterId);
+            case Founding.Join(long clusterId) ->
+                heard.within(clusterId).isUnderWay()
+                        ? identity.inCluster(clusterId).with(DiskState.LOST)
+                        : identity.inCluster(clusterId);
             case Founding.Leave(long theirs) -> throw ForeignDiskException.ofCluster(directory, clusterId(), theirs);
         };
         next = next.withTermFloor(Math.max(next.termFloor(), nextGate.termFloor()));

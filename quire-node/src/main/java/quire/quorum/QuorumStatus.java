@@ -1,6 +1,7 @@
 package quire.quorum;
 
 import java.util.Map;
+import quire.controller.Quorum;
 
 /**
  * @param mayVote whether this voter has caught up since it started
@@ -15,6 +16,15 @@ public record QuorumStatus(
         long term,
         long commitIndex,
         Map<Integer, Long> logEndByVoter) {
+
+    public QuorumStatus heldUpBy(String why) {
+        return new QuorumStatus(false, why, leaderId, term, commitIndex, logEndByVoter);
+    }
+
+    /** Whether metadata is lost for all that the controllers can tell, so that starting more of them won't help. */
+    public boolean needsOperator() {
+        return waitingFor.endsWith(Quorum.ASK_OPERATOR);
+    }
 
     static QuorumStatus notRunning(String why) {
         return new QuorumStatus(false, why, Report.NO_LEADER, 0, -1, Map.of());

@@ -141,7 +141,9 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
             } catch (ForeignDiskException e) {
                 fatal(String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException e) {
-                String why = "the controller's log failed, and is being opened again: " + e.getMessage();
+                String why = diverged
+                        ? "its log holds a history whose loss an operator has accepted, and is being fetched again"
+                        : "the controller's log failed, and is being opened again: " + e.getMessage();
                 boolean repeated = why.equals(whyNotRunning) && began.elapsedTimeMs() < QUIET_WAIT_MILLIS;
                 if (!repeated && !stopping.get()) {
                     LOG.warn("Controller {} can't vote: {}", config.nodeId(), why);

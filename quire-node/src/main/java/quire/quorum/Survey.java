@@ -54,6 +54,13 @@ record Survey(int self, List<Integer> others, Map<Integer, Report> answers, Set<
         return answers.values().stream().filter(answer -> answer.disk() == disk).count();
     }
 
+    /** Whether the cluster is past its founding, so that an empty disk may be one that has lost its commits. */
+    boolean isUnderWay() {
+        return answers.values().stream()
+                .anyMatch(answer ->
+                        answer.disk() != DiskState.NEW || !answer.logEnd().isEmpty());
+    }
+
     /** Whether the operator has accepted loss for this start of this voter, here or on another. */
     boolean excuses(Report own) {
         return own.excusedBoots().contains(own.boot())

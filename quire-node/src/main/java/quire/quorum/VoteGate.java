@@ -1,6 +1,8 @@
 package quire.quorum;
 
 import java.util.Comparator;
+import java.util.stream.Stream;
+import quire.controller.Quorum;
 
 /**
  * What a voter may do, given that its disk may have forgotten votes that it cast and entries that it acknowledged.
@@ -24,11 +26,11 @@ record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
 
     static final VoteGate CLOSED = new VoteGate(Stage.WAITING, 0, LogEnd.NONE);
 
-    /** Puts a history that the operator forced above any term that the absent voters can plausibly hold. */
-    private static final long TERMS_SKIPPED_ON_LOSS = 1000;
-
-    /** @param flushed the end of this voter's log on disk */
-    VoteGate review(Report own, LogEnd flushed, Survey everyone) {
+    /**
+     * @param flushed the end of this voter's log on disk
+     * @param clockSeconds used only once loss is accepted, to outrank an earlier acceptance that only absent voters know of
+     */
+    VoteGate review(Report own, LogEnd flushed, Survey everyone, long clockSeconds) {
         if (stage == Stage.OPEN || own.clusterId() == Report.NO_CLUSTER) {
             return this;
         }
@@ -48,7 +50,8 @@ record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
         }
         long highestTerm =
                 survey.answers().values().stream().mapToLong(Report::term).reduce(own.term(), Math::max);
-        return withFloors(enough ? highestTerm : highestTerm + TERMS_SKIPPED_ON_LOSS, best, flushed);
+        long termAfterLoss = Quorum.TERMS_PER_LOSS * Math.max(highestTerm / Quorum.TERMS_PER_LOSS + 1, clockSeconds);
+        return withFloors(enough ? highestTerm : termAfterLoss, best, flushed);
     }
 
     boolean mayFollow(long leaderTerm) {
@@ -81,8 +84,11 @@ record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
         if (survey.answers().size() >= majority && kept >= majority) {
             return true;
         }
-        // With everyone here, waiting can't turn up a better log. But a cluster that has lost every copy must say so.
-        boolean anyLost = own.disk() == DiskState.LOST || survey.countWith(DiskState.LOST) > 0;
-        return survey.allAnswered() && (kept > 0 || !anyLost);
+        // A commit is on a majority of the disks, so it takes a majority that have lost nothing to be sure of meeting
+        // it.
+        long whole = Stream.concat(Stream.of(own), survey.answers().values().stream())
+                .filter(voter -> voter.clusterId() != Report.NO_CLUSTER && voter.disk() != DiskState.LOST)
+                .count();
+        return survey.allAnswered() && whole >= majority;
     }
 }

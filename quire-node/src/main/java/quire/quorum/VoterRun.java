@@ -18,12 +18,9 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.Timestamp;
 
 /** One start of a voter: a Ratis server behind a gate that begins closed. */
 final class VoterRun implements AutoCloseable {
-    /** A candidate asks for votes at least once in an election timeout, unless a failed write has killed its thread. */
-    private static final long STUCK_CANDIDATE_MILLIS = 10_000;
 
     private static final long CLOSE_POLL_NANOS = 10_000_000;
 
@@ -39,8 +36,7 @@ final class VoterRun implements AutoCloseable {
     private final Map<Integer, Surveyor> surveyors;
     private final VoterScrub scrub;
     private volatile Report lastReport;
-    private long votesSought;
-    private Timestamp lastActive = Timestamp.currentTime();
+    private final ElectionWatchdog watchdog = new ElectionWatchdog(System.nanoTime());
 
     /** @param onNews runs when {@link #tend} may have something to do */
     VoterRun(
@@ -119,10 +115,7 @@ final class VoterRun implements AutoCloseable {
         if (Succession.shouldStand(own, keeper.survey())) {
             stand(own);
         }
-        if (!division.getInfo().isCandidate() || outbound.votesSought() != votesSought) {
-            votesSought = outbound.votesSought();
-            lastActive = Timestamp.currentTime();
-        } else if (lastActive.elapsedTimeMs() > STUCK_CANDIDATE_MILLIS) {
+        if (watchdog.isStuck(division.getInfo().isCandidate(), outbound.votesSought(), System.nanoTime())) {
             throw new IOException("its election has stalled");
         }
         if (own.stage() == VoteGate.Stage.OPEN) {

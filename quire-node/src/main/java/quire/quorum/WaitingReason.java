@@ -2,6 +2,8 @@ package quire.quorum;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import quire.controller.Quorum;
 
 /** Tells the operator why a voter may not vote yet, and what would help. */
 final class WaitingReason {
@@ -11,11 +13,12 @@ final class WaitingReason {
         return switch (own.stage()) {
             case OPEN -> "";
             case CATCHING_UP -> "catching up with the other controllers' log";
-            case WAITING -> own.clusterId() == Report.NO_CLUSTER ? forCluster(everyone) : forWitnesses(own, everyone);
+            case WAITING ->
+                own.clusterId() == Report.NO_CLUSTER ? forCluster(own, everyone) : forWitnesses(own, everyone);
         };
     }
 
-    private static String forCluster(Survey survey) {
+    private static String forCluster(Report own, Survey survey) {
         if (!survey.allAnswered()) {
             return "waiting for " + controllers(survey.silent())
                     + ": this disk is empty, and it takes all controllers to found a cluster, or a majority to show one";
@@ -25,6 +28,9 @@ final class WaitingReason {
                 .filter(id -> id != Report.NO_CLUSTER)
                 .distinct()
                 .count();
+        if (clusters == 0 && (own.disk() == DiskState.LOST || survey.isUnderWay())) {
+            return forOperator("every controller's disk is empty or damaged");
+        }
         return clusters > 1
                 ? "this disk is empty, and " + controllers(survey.others())
                         + " have disks from different clusters; remove the stray one"
@@ -34,14 +40,29 @@ final class WaitingReason {
     private static String forWitnesses(Report own, Survey everyone) {
         Survey survey = everyone.within(own.clusterId());
         if (survey.allAnswered()) {
-            return "every controller's disk is empty or damaged; restore one, or accept the loss";
+            List<Integer> lost = Stream.concat(Stream.of(survey.self()), survey.others().stream())
+                    .filter(id -> survey.answers().getOrDefault(id, own).disk() == DiskState.LOST)
+                    .sorted()
+                    .toList();
+            if (lost.size() < survey.majority()) {
+                return "waiting for " + controllers(survey.others()) + " to join the cluster";
+            }
+            return forOperator(
+                    lost.size() > survey.others().size()
+                            ? "every controller's disk is empty or damaged"
+                            : "the disks of " + controllers(lost)
+                                    + ", a majority, are empty or damaged, and what only they knew is lost");
         }
         List<Integer> strangers =
                 survey.silent().stream().filter(everyone.answers()::containsKey).toList();
         return "waiting for " + controllers(survey.silent())
                 + (strangers.isEmpty() ? "" : " (another cluster's disk is in " + controllers(strangers) + ")")
                 + ": this disk may be out of date, so " + survey.majority()
-                + " other controllers must vouch for what was committed. If they are gone for good, accept the loss";
+                + " other controllers must vouch for what was committed. Start those that are down, with an empty disk if theirs is lost";
+    }
+
+    private static String forOperator(String what) {
+        return what + ". Give the controllers their latest disks, or else " + Quorum.ASK_OPERATOR;
     }
 
     private static String controllers(List<Integer> ids) {

@@ -79,6 +79,7 @@ final class Scene {
             var engine = new BrokerStatus(
                     Standing.SERVING,
                     List.of(),
+                    List.of(),
                     Store.Space.FULL,
                     List.of(),
                     was.engine().counters(),
@@ -106,7 +107,7 @@ final class Scene {
         Histogram none = new Histogram.Recorder().snapshot();
         var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, none, none);
         var engine = new BrokerStatus(
-                standing, List.of(), Store.Space.ENOUGH, List.of(replicas), counters, List.of(), List.of());
+                standing, List.of(), List.of(), Store.Space.ENOUGH, List.of(replicas), counters, List.of(), List.of());
         return new NodeReport(
                 id,
                 0,

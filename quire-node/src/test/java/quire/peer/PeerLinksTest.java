@@ -26,13 +26,14 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import quire.controller.ControlMessage;
 import quire.model.Address;
+import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Member;
 import quire.model.Message;
 
 class PeerLinksTest {
-    private static final Message PULL = new ControlMessage.Pull(7);
+    private static final Message PULL = new ControlMessage.Pull(new Bookmark(0, 1, 7));
 
     private final List<Peer> peers = new ArrayList<>();
     private final Map<Integer, Address> addresses = Map.of(1, freeAddress(), 2, freeAddress());

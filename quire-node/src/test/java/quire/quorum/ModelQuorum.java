@@ -351,7 +351,7 @@ final class ModelQuorum {
             disk = next;
             gate = flaw == Flaw.NO_FLOORS
                     ? new VoteGate(VoteGate.Stage.OPEN, 0, LogEnd.NONE)
-                    : gate.review(report(), disk.end(), survey);
+                    : gate.review(report(), disk.end(), survey, 0);
             boolean kept = gate.stage() == VoteGate.Stage.OPEN && !disk.log().isEmpty();
             long termFloor = Math.max(disk.termFloor(), gate.termFloor());
             disk = new Disk(disk.term(), disk.votedFor(), disk.log(), termFloor, kept ? DiskState.KEPT : disk.state());

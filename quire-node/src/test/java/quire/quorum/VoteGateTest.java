@@ -48,8 +48,8 @@ class VoteGateTest {
                 .with(4, kept(7))
                 .with(5, null);
 
-        assertThat(VoteGate.CLOSED.review(own, LogEnd.NONE, four).stage()).isEqualTo(Stage.WAITING);
-        assertThat(VoteGate.CLOSED.review(own, LogEnd.NONE, four.with(5, kept(9))))
+        assertThat(VoteGate.CLOSED.review(own, LogEnd.NONE, four, 0).stage()).isEqualTo(Stage.WAITING);
+        assertThat(VoteGate.CLOSED.review(own, LogEnd.NONE, four.with(5, kept(9)), 0))
                 .isEqualTo(new VoteGate(Stage.CATCHING_UP, 3, new LogEnd(3, 9)));
     }
 
@@ -57,11 +57,12 @@ class VoteGateTest {
     void theFloorDropsWhenTheOnlyHolderOfTheLastEntryGoesAndEnoughOthersRemain() {
         Report own = kept(7);
         Survey all = OF_FIVE.with(2, kept(8)).with(3, kept(7)).with(4, kept(7)).with(5, kept(7));
-        VoteGate behind = VoteGate.CLOSED.review(own, own.logEnd(), all);
+        VoteGate behind = VoteGate.CLOSED.review(own, own.logEnd(), all, 0);
 
         Survey three = all.with(2, null).with(3, null);
-        assertThat(behind.review(own, own.logEnd(), three).stage()).isEqualTo(Stage.CATCHING_UP);
-        assertThat(behind.review(own, own.logEnd(), all.with(2, null)).stage()).isEqualTo(Stage.OPEN);
+        assertThat(behind.review(own, own.logEnd(), three, 0).stage()).isEqualTo(Stage.CATCHING_UP);
+        assertThat(behind.review(own, own.logEnd(), all.with(2, null), 0).stage())
+                .isEqualTo(Stage.OPEN);
     }
 
     @Test
@@ -70,9 +71,9 @@ class VoteGateTest {
         Survey three = OF_FIVE.with(2, excusing).with(3, kept(7));
 
         Report excused = new Report(1, 41, DiskState.KEPT, Stage.WAITING, 3, new LogEnd(3, 7), -1, Set.of());
-        assertThat(VoteGate.CLOSED.review(excused, excused.logEnd(), three).stage())
+        assertThat(VoteGate.CLOSED.review(excused, excused.logEnd(), three, 0).stage())
                 .isEqualTo(Stage.OPEN);
-        assertThat(VoteGate.CLOSED.review(kept(7), excused.logEnd(), three).stage())
+        assertThat(VoteGate.CLOSED.review(kept(7), excused.logEnd(), three, 0).stage())
                 .isEqualTo(Stage.WAITING);
     }
 

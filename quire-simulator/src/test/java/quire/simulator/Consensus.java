@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import quire.controller.Controller;
+import quire.controller.IdFloors;
 import quire.controller.Quorum;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -28,7 +29,8 @@ final class Consensus {
     private final SimulatedCluster cluster;
     private final World world;
     private final List<byte[]> log = new ArrayList<>();
-    private final ClusterState committed = new ClusterState();
+    private ClusterState committed = new ClusterState();
+    private boolean hasLostCommits;
     private final List<Voter> voters = new ArrayList<>();
     private final ArrayDeque<Proposal> pending = new ArrayDeque<>();
     private @Nullable Voter leader;
@@ -75,6 +77,35 @@ final class Consensus {
         if (!candidates.isEmpty()) {
             elect(world.oneOf(candidates));
         }
+    }
+
+    /** All that the controllers' disks hold. */
+    record Backup(List<byte[]> log, long term) {}
+
+    Backup backUp() {
+        return new Backup(List.copyOf(log), term);
+    }
+
+    /** The voters must all be down. */
+    void restore(Backup backup) {
+        log.clear();
+        log.addAll(backup.log());
+        term = backup.term();
+        pending.clear();
+        leader = null;
+        hasLostCommits = true;
+        committed = new ClusterState();
+        log.forEach(command -> committed.apply(ChangeSet.decode(command), ClusterState.Observer.NONE));
+    }
+
+    /** What the vote gate does when the operator lets it go on. */
+    void acceptLoss() {
+        term = Quorum.TERMS_PER_LOSS
+                * Math.max(term / Quorum.TERMS_PER_LOSS + 1, IdFloors.secondsSinceOrigin(cluster.wallMillis()));
+    }
+
+    boolean hasLostCommits() {
+        return hasLostCommits;
     }
 
     void compact() {

@@ -38,6 +38,11 @@ final class Invariants {
         return journals.get(id);
     }
 
+    /** Lost metadata is beyond the faults that these checks allow for. */
+    void forfeitAll() {
+        journals.forEach(history -> history.forfeited = true);
+    }
+
     List<Attempt> attempts() {
         return attempts;
     }
@@ -46,7 +51,7 @@ final class Invariants {
         for (JournalRow row : after.journals()) {
             if (row.id() == journals.size()) {
                 journals.add(new JournalHistory());
-            } else if (!follows(row, before.journal(row.id()))) {
+            } else if (row.id() < before.journals().size() && !follows(row, before.journal(row.id()))) {
                 throw world.violation("a row went back, or changed leader within an epoch: %s", Trace.describe(row));
             }
             if (!isWellFormed(row, after)) {
@@ -71,7 +76,7 @@ final class Invariants {
         return members.size() == row.inSync().size()
                 && members.size() >= JournalRow.MIN_COPIES
                 && row.replicas().containsAll(members)
-                && Set.copyOf(row.replicas()).size() == copies
+                && (Set.copyOf(row.replicas()).size() == copies || row.isUnverified())
                 && topology.nodes().keySet().containsAll(row.replicas())
                 && (!row.hasLeader() || members.contains(row.leader()));
     }

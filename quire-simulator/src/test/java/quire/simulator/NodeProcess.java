@@ -3,6 +3,7 @@ package quire.simulator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -13,8 +14,10 @@ import quire.broker.Host;
 import quire.controller.ControlMessage;
 import quire.controller.Controller;
 import quire.controller.ControllerConfig;
+import quire.controller.IdFloors;
 import quire.controller.Quorum;
 import quire.model.Address;
+import quire.model.Bookmark;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.Ticks;
@@ -91,7 +94,8 @@ final class NodeProcess implements Host {
     private void startController(Blueprint blueprint) {
         var config = new ControllerConfig(0, blueprint.journalsPerNode, SILENCE_MILLIS, blueprint.graceMillis);
         quorum = cluster.consensus.join(this);
-        controller = new Controller(config, quorum, this, control);
+        var floors = new IdFloors(cluster::wallMillis, new SplittableRandom(member.incarnation()));
+        controller = new Controller(config, quorum, this, control, floors);
         control.repeat(TICK, controller::tick);
     }
 
@@ -210,6 +214,16 @@ final class NodeProcess implements Host {
     @Override
     public void saveCatalog(byte[] image) {
         node.saveCatalog(image);
+    }
+
+    @Override
+    public Bookmark savedBookmark(long clusterId) {
+        return node.bookmark;
+    }
+
+    @Override
+    public void saveBookmark(long clusterId, Bookmark bookmark) {
+        node.bookmark = bookmark;
     }
 
     @Override

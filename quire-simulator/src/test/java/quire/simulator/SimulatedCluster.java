@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import quire.controller.Controller;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.JournalRow;
@@ -32,6 +34,7 @@ public final class SimulatedCluster {
     final Consensus consensus;
     final Inspector inspector;
     private final SimulatedNetwork network;
+    private Instant wallOrigin = Instant.parse("2027-01-01T00:00:00Z");
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<Long, SimulatedPartition> partitions = new TreeMap<>();
 
@@ -89,6 +92,35 @@ public final class SimulatedCluster {
     public void compactControllers() {
         consensus.compact();
         runFor(ofMillis(1));
+    }
+
+    /** Returns what stops the controllers and puts their metadata back to how it is now. The stores stay as they are. */
+    public Runnable backUpControllers() {
+        Consensus.Backup backup = consensus.backUp();
+        return () -> {
+            nodes.stream().filter(SimulatedNode::isController).forEach(SimulatedNode::kill);
+            consensus.restore(backup);
+            invariants.forfeitAll();
+        };
+    }
+
+    /** As the operator must when most controllers' disks are known to be lost. Call it while they are down. */
+    public void acceptLossInQuorum() {
+        consensus.acceptLoss();
+    }
+
+    /** As the operator must when a node has shown that the metadata has gone back. */
+    public void acceptLossAtController() {
+        requireNonNull(activeController().process()).onController(Controller::acceptLoss);
+    }
+
+    /** The controllers' wall clock, which reads this at the simulation's start. */
+    public void setWallClock(Instant origin) {
+        wallOrigin = origin;
+    }
+
+    long wallMillis() {
+        return wallOrigin.toEpochMilli() + elapsed().toMillis();
     }
 
     /** Cuts it off from the other nodes. Clients still reach it. */

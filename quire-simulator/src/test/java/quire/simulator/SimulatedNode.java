@@ -12,6 +12,7 @@ import quire.broker.Engine;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Batches;
+import quire.model.Bookmark;
 import quire.model.Entry;
 import quire.model.NodeInfo;
 import quire.model.Payload;
@@ -27,6 +28,11 @@ public final class SimulatedNode {
     private final int id;
     private SimulatedDisk disk = new SimulatedDisk();
     private byte[] savedCatalog = new byte[0];
+
+    /** It goes with the disk. */
+    Bookmark bookmark = Bookmark.NONE;
+
+    private String lastWords = "";
     private @Nullable NodeProcess process;
     private boolean hasPower = true;
     private boolean powerFailing;
@@ -58,6 +64,16 @@ public final class SimulatedNode {
 
     public String rack() {
         return cluster.blueprint.racks == 0 ? "" : "rack" + id % cluster.blueprint.racks;
+    }
+
+    /** Why a process on it last gave up. */
+    public String lastWords() {
+        return lastWords;
+    }
+
+    /** As a power cut may, since the file is never flushed. */
+    public void loseBookmark() {
+        bookmark = Bookmark.NONE;
     }
 
     public boolean isRunning() {
@@ -217,10 +233,13 @@ public final class SimulatedNode {
         });
     }
 
-    /** The process gave up, or couldn't start. Only its disk can excuse that. */
+    /** The process gave up, or couldn't start. Only its disk, or the controllers', can excuse that. */
     void onFailure(String reason) {
         world.note(() -> this + " fails: " + reason);
-        if (powerFailing) {
+        lastWords = reason;
+        if (cluster.consensus.hasLostCommits() && reason.contains("controllers have lost")) {
+            kill();
+        } else if (powerFailing) {
             losePower();
         } else if (diskFull || trouble != DiskTrouble.NONE) {
             kill();
@@ -240,6 +259,7 @@ public final class SimulatedNode {
         world.note(() -> "FAULT " + this + " gets another disk, of " + replacement.usedBytes() + " bytes");
         kill();
         disk = replacement.copy();
+        bookmark = Bookmark.NONE;
         freeDisk();
         trouble = DiskTrouble.HEALING;
     }

@@ -46,7 +46,8 @@ function show(cluster) {
   const reports = cluster.nodes.map(node => node.report).filter(Boolean);
   showHealth(cluster.health[0] + cluster.health.slice(1).toLowerCase(), cluster.problems);
   byId('summary').textContent = `${cluster.nodes.length} nodes · ${count(cluster.journals.length)} journals · `
-    + `${count(cluster.topics)} topics · ${count(cluster.partitions)} partitions · seen from node ${cluster.askedNode}`;
+    + (cluster.topics === null ? 'topics unknown' : `${count(cluster.topics)} topics · ${count(cluster.partitions)} partitions`)
+    + ` · seen from node ${cluster.askedNode}`;
   showNodes(cluster);
   showTraffic(reports);
   showEvents(reports);

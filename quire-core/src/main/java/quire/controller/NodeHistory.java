@@ -1,0 +1,65 @@
+package quire.controller;
+
+import java.util.List;
+import java.util.Optional;
+import quire.model.Bookmark;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+
+/**
+ * What a node knows of the cluster's past, which shows whether the controllers have lost some of it. The store's part is
+ * as durable as the messages are. The bookmarks cover all other changes, but the one on disk may lag.
+ *
+ * @param onDisk the metadata that its last run had; none once this run has been registered
+ * @param inMemory the metadata that it has now
+ * @param logs of the journals for which it holds any entries
+ * @param highestTopicNumber among the partitions that it held when it started
+ */
+public record NodeHistory(Bookmark onDisk, Bookmark inMemory, List<HeldLog> logs, long highestTopicNumber) {
+    public record HeldLog(int journal, int lastEpoch) {}
+
+    /** What the node knows and the state doesn't, leaving aside losses that an operator has accepted. */
+    Optional<String> unknownTo(ClusterState state) {
+        int era = state.lineage().era().number();
+        for (Bookmark bookmark : List.of(inMemory, onDisk)) {
+            if (bookmark.era() >= era && !state.includes(bookmark)) {
+                return Optional.of(
+                        bookmark.version() > state.version()
+                                ? "has seen version " + bookmark.version() + " of it, and they have only "
+                                        + state.version()
+                                : "has seen another version " + bookmark.version() + " of it than theirs");
+            }
+        }
+        List<JournalRow> rows = state.topology().journals();
+        for (HeldLog log : logs) {
+            if (log.lastEpoch()
+                    > (log.journal() >= 0 && log.journal() < rows.size()
+                            ? rows.get(log.journal()).epoch()
+                            : era)) {
+                return Optional.of(
+                        "holds journal " + log.journal() + " in epoch " + log.lastEpoch() + ", which they don't know");
+            }
+        }
+        return highestTopicNumber >= state.catalog().nextTopicNumber()
+                ? Optional.of("holds messages of a topic that they don't know")
+                : Optional.empty();
+    }
+
+    /** The highest era or epoch in it. */
+    int highestEpoch() {
+        return logs.stream().mapToInt(HeldLog::lastEpoch).reduce(Math.max(onDisk.era(), inMemory.era()), Math::max);
+    }
+
+    void write(ByteWriter out) {
+        inMemory.write(onDisk.write(out))
+                .list(logs, (log, o) -> o.int32(log.journal()).int32(log.lastEpoch()))
+                .int64(highestTopicNumber);
+    }
+
+    static NodeHistory read(ByteReader in) {
+        return new NodeHistory(
+                Bookmark.read(in), Bookmark.read(in), in.list(i -> new HeldLog(i.int32(), i.int32())), in.int64());
+    }
+}

@@ -1,0 +1,71 @@
+package quire.controller;
+
+import java.util.Map;
+import java.util.TreeMap;
+import quire.model.Member;
+import quire.model.Network;
+import quire.model.NodeInfo;
+
+/** The incarnations that have asked to be registered, until the next commit. */
+final class Registrations {
+    /** How long a node's id is kept from a process that has been refused as its duplicate. */
+    private static final int RESTART_SECONDS = 20;
+
+    private final FailureDetector detector;
+    private final DuplicateIds duplicates;
+    private final Network network;
+    private final Map<Integer, NodeHello> waiting = new TreeMap<>();
+
+    Registrations(FailureDetector detector, DuplicateIds duplicates, Network network) {
+        this.detector = detector;
+        this.duplicates = duplicates;
+        this.network = network;
+    }
+
+    void add(NodeHello hello) {
+        waiting.put(hello.member().node(), hello);
+    }
+
+    void clear() {
+        waiting.clear();
+    }
+
+    void decide(Draft draft) {
+        waiting.values().forEach(hello -> register(hello, draft));
+        waiting.clear();
+    }
+
+    private void register(NodeHello asking, Draft draft) {
+        Member member = asking.member();
+        ControlMessage.Hello hello = asking.hello();
+        NodeInfo known = draft.topology().node(member.node());
+        if (known != null && !known.address().equals(hello.address()) && !mayReplace(known, asking)) {
+            return;
+        }
+        draft.put(new NodeInfo(
+                member,
+                hello.address(),
+                hello.rack(),
+                NodeInfo.Liveness.LIVE,
+                known == null ? NodeInfo.Duty.NORMAL : known.duty()));
+        HistoryGuard.keepLogsOf(asking, draft);
+        detector.putOnProbation(member.node());
+        if (known != null) {
+            detector.started(member);
+        }
+    }
+
+    private boolean mayReplace(NodeInfo known, NodeHello asking) {
+        if (known.isRunning()) {
+            return false;
+        }
+        if (duplicates.wasRefused(known.id(), asking.hello().address())
+                && detector.heardWithin(known, RESTART_SECONDS)) {
+            String reason = "this process was refused as a duplicate of node " + known.id() + " at " + known.address()
+                    + ", and replaces it only once that has been gone for " + RESTART_SECONDS + " s";
+            network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), false, reason));
+            return false;
+        }
+        return true;
+    }
+}

@@ -1,0 +1,20 @@
+package quire.model;
+
+/**
+ * Names one state of the metadata. A version alone can't, since controllers that have lost commits use its number again.
+ *
+ * @param era see {@link Lineage.Era}
+ * @param tenure the id of the {@link Lineage.Tenure} that made this version
+ */
+public record Bookmark(int era, long tenure, long version) {
+    /** Before the first commit, and so part of every history. */
+    public static final Bookmark NONE = new Bookmark(0, 0, 0);
+
+    public ByteWriter write(ByteWriter out) {
+        return out.int32(era).int64(tenure).int64(version);
+    }
+
+    public static Bookmark read(ByteReader in) {
+        return new Bookmark(in.int32(), in.int64(), in.int64());
+    }
+}

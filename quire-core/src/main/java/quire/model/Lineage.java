@@ -1,0 +1,84 @@
+package quire.model;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which history the metadata belongs to: who made each of its versions, and when loss was last accepted. Immutable.
+ *
+ * @param tenures the latest ones, oldest first
+ */
+public record Lineage(Era era, List<Tenure> tenures) {
+    static final Lineage EMPTY = new Lineage(new Era(0, List.of()), List.of());
+    private static final int TENURES_KEPT = 256;
+
+    /**
+     * The time since an operator last accepted the loss of metadata.
+     *
+     * @param number 0 if none ever has. Otherwise it is above every earlier era and epoch, and epochs go on from it.
+     * @param forkedJournals those that had already gone on without the nodes that knew the lost history
+     */
+    public record Era(int number, List<Integer> forkedJournals) {
+        void write(ByteWriter out) {
+            out.int32(number).list(forkedJournals, (journal, o) -> o.int32(journal));
+        }
+
+        static Era read(ByteReader in) {
+            return new Era(in.int32(), in.list(ByteReader::int32));
+        }
+    }
+
+    /**
+     * One controller's time as the active one.
+     *
+     * @param id random, because a quorum that has gone back uses its terms again too
+     */
+    public record Tenure(long id, long term, long firstVersion) {
+        private static final Tenure NONE = new Tenure(0, 0, 0);
+
+        void write(ByteWriter out) {
+            out.int64(id).int64(term).int64(firstVersion);
+        }
+
+        static Tenure read(ByteReader in) {
+            return new Tenure(in.int64(), in.int64(), in.int64());
+        }
+    }
+
+    public Tenure latest() {
+        return tenures.isEmpty() ? Tenure.NONE : tenures.getLast();
+    }
+
+    /** Whether this history, which has reached a version, passed through the bookmarked state. */
+    boolean includes(Bookmark bookmark, long version) {
+        if (bookmark.version() > version) {
+            return false;
+        }
+        for (Tenure tenure : tenures.reversed()) {
+            if (tenure.firstVersion() <= bookmark.version()) {
+                return tenure.id() == bookmark.tenure();
+            }
+        }
+        return bookmark.version() == 0 || bookmark.era() == era.number();
+    }
+
+    Lineage with(Tenure next) {
+        int forgotten = tenures.size() < TENURES_KEPT ? 0 : 1;
+        return new Lineage(
+                era,
+                Stream.concat(tenures.stream().skip(forgotten), Stream.of(next)).toList());
+    }
+
+    Lineage with(Era next) {
+        return new Lineage(next, tenures);
+    }
+
+    void write(ByteWriter out) {
+        era.write(out);
+        out.list(tenures, Tenure::write);
+    }
+
+    static Lineage read(ByteReader in) {
+        return new Lineage(Era.read(in), in.list(Tenure::read));
+    }
+}

@@ -1,0 +1,71 @@
+package quire.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.Bookmark;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.MalformedException;
+
+/**
+ * Holds the {@link Bookmark} of the latest metadata that the node has seen, with the cluster's id and a checksum. A
+ * missing or older one only makes the node a weaker witness, so it is never flushed.
+ */
+final class BookmarkFile {
+    static final String NAME = "metadata.bookmark";
+    private static final Logger LOG = LoggerFactory.getLogger(BookmarkFile.class);
+
+    private final Path file;
+    private final Executor writer;
+    private final AtomicReference<byte @Nullable []> unwritten = new AtomicReference<>();
+
+    /** @param writer one thread, which may block */
+    BookmarkFile(Path dataDirectory, Executor writer) {
+        this.file = dataDirectory.resolve(NAME);
+        this.writer = writer;
+    }
+
+    Bookmark read(long clusterId) {
+        try {
+            byte[] bytes = Files.readAllBytes(file);
+            Bookmark bookmark = Bookmark.read(new ByteReader(bytes));
+            return Arrays.equals(bytes, encode(clusterId, bookmark)) ? bookmark : Bookmark.NONE;
+        } catch (IOException | MalformedException _) {
+            return Bookmark.NONE;
+        }
+    }
+
+    /** Doesn't block. Of those that come while the disk is busy, only the last is written. */
+    void write(long clusterId, Bookmark bookmark) {
+        if (unwritten.getAndSet(encode(clusterId, bookmark)) == null) {
+            writer.execute(this::writeLatest);
+        }
+    }
+
+    private void writeLatest() {
+        Path next = file.resolveSibling(NAME + ".next");
+        try {
+            Files.write(next, Objects.requireNonNull(unwritten.getAndSet(null)));
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            LOG.debug("Could not save {}: {}", file, e.toString());
+        }
+    }
+
+    private static byte[] encode(long clusterId, Bookmark bookmark) {
+        ByteWriter out = bookmark.write(new ByteWriter()).int64(clusterId);
+        CRC32C checksum = new CRC32C();
+        checksum.update(out.toArray());
+        return out.int32((int) checksum.getValue()).toArray();
+    }
+}

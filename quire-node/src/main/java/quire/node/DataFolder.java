@@ -1,0 +1,65 @@
+package quire.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Keeps a node from taking a wrong folder for an empty disk, and then filling it with copies of all its journals. */
+final class DataFolder {
+    private static final int NAMES_SHOWN = 3;
+
+    /** What an empty disk may hold: a file system's own folder, and what is left when the node's two folders are removed. */
+    private static final Set<String> HARMLESS =
+            Set.of("lost+found", "catalog.cache", "catalog.next", BookmarkFile.NAME, BookmarkFile.NAME + ".next");
+
+    private DataFolder() {}
+
+    /** @throws IOException with a one-line message, unless the folder is missing, empty or a node's */
+    static void check(Path data) throws IOException {
+        if (!Files.exists(data) || isOfANode(data)) {
+            return;
+        }
+        if (!Files.isDirectory(data)) {
+            throw new IOException(data + " is not a folder; give --data an empty folder, or this node's own");
+        }
+        List<Path> foreign =
+                list(data).stream().filter(entry -> !isHarmless(entry)).toList();
+        if (foreign.isEmpty()) {
+            return;
+        }
+        List<Path> meant = foreign.stream()
+                .filter(DataFolder::isOfANode)
+                .limit(NAMES_SHOWN)
+                .toList();
+        List<Path> shown =
+                foreign.stream().map(Path::getFileName).limit(NAMES_SHOWN).toList();
+        throw new IOException(data + " is not empty, and is not a Quire node's data folder: it holds " + shown
+                + (foreign.size() > shown.size() ? " and more" : "")
+                + (meant.isEmpty()
+                        ? "; give --data an empty folder, or this node's own"
+                        : "; did you mean one of " + meant + "?"));
+    }
+
+    private static boolean isOfANode(Path folder) {
+        return Files.exists(folder.resolve("store/lock")) || Files.exists(folder.resolve("controller/voter"));
+    }
+
+    /** A first start may have ended just after it made the store's folder. */
+    private static boolean isHarmless(Path entry) {
+        String name = String.valueOf(entry.getFileName());
+        if (name.equals("store") || name.equals("controller")) {
+            String[] inside = entry.toFile().list();
+            return inside != null && inside.length == 0;
+        }
+        return HARMLESS.contains(name);
+    }
+
+    private static List<Path> list(Path folder) throws IOException {
+        try (Stream<Path> entries = Files.list(folder)) {
+            return entries.sorted().toList();
+        }
+    }
+}
