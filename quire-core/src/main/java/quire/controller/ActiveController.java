@@ -7,7 +7,6 @@ import quire.controller.ControlMessage.AboutJournal;
 import quire.controller.ControlMessage.AdminReply;
 import quire.controller.ControlMessage.AdminRequest;
 import quire.controller.ControlMessage.Commit;
-import quire.controller.ControlMessage.Hello;
 import quire.controller.ControlMessage.Ping;
 import quire.controller.ControlMessage.Pong;
 import quire.controller.ControlMessage.Yield;
@@ -74,7 +73,7 @@ final class ActiveController {
         this.nameReuse = new NameReuse(state);
         this.adminRequests = new AdminQueue(state.catalog().tenants());
         this.history = new HistoryGuard(state, floors, term);
-        this.registrations = new Registrations(detector, duplicates, network);
+        this.registrations = new Registrations(clusterId, history, detector, duplicates, network);
     }
 
     /** The silence that led to this election needn't be waited out a second time. */
@@ -93,41 +92,21 @@ final class ActiveController {
         return history;
     }
 
-    /** Returns false if the node belongs to another cluster, or must start again. */
-    boolean checkHistory(NodeHello asking) {
-        if (asking.hello().clusterId() != 0 && asking.hello().clusterId() != clusterId) {
-            return false;
+    void onHello(NodeHello hello) {
+        if (registrations.hear(hello) && !state.topology().isRegistered(hello.member())) {
+            registrations.add(hello);
+            decideSoon();
         }
-        history.hear(asking);
-        if (history.isStranded(asking)) {
-            reject(
-                    asking,
-                    true,
-                    "this node runs on metadata that the controllers have lost, and an operator has accepted the loss; start it again with the same disk, and it will catch up");
-            return false;
-        }
-        if (!history.haltedFor().isEmpty()) {
-            reject(asking, false, history.haltedFor());
-        }
-        return true;
     }
 
-    private void reject(NodeHello asking, boolean fatal, String reason) {
-        network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), fatal, reason));
+    /** For a hello from before this term. Its sender may be gone, but what it knew still counts. */
+    void recall(NodeHello hello) {
+        registrations.hear(hello);
     }
 
     void receive(Member from, ControlMessage.ToController message) {
-        if (message instanceof Hello hello) {
-            var asking = new NodeHello(from, hello);
-            if (checkHistory(asking) && !state.topology().isRegistered(from)) {
-                registrations.add(asking);
-                decideSoon();
-            }
-            return;
-        }
         NodeInfo node = state.topology().node(from.node());
         if (node == null || !node.member().equals(from)) {
-
             return;
         }
         switch (message) {
@@ -206,13 +185,15 @@ final class ActiveController {
         }
         if (history.isEraDue()) {
             history.beginEra(draft);
-            registrations.clear();
+
             commit(draft.changes(), List.of());
             return;
         }
         List<NodeHello> objections = history.objections();
         if (!objections.isEmpty()) {
-            haltUnlessDeposed(objections);
+            if (history.haltedFor().isEmpty()) {
+                haltUnlessDeposed(objections);
+            }
             return;
         }
         decideLiveness(draft);
@@ -239,18 +220,10 @@ final class ActiveController {
     }
 
     private void haltUnlessDeposed(List<NodeHello> objections) {
-        if (history.haltedFor().isEmpty()) {
-            busy = true;
-            quorum.confirmLeadership()
-                    .whenCompleteAsync(
-                            (_, failure) -> {
-                                busy = false;
-                                if (failure == null && !retired) {
-                                    history.confirmed(objections);
-                                }
-                            },
-                            thread);
-        }
+        busy = true;
+        quorum.confirmLeadership()
+                .thenRunAsync(() -> history.confirmed(objections), thread)
+                .whenCompleteAsync((_, _) -> busy = false, thread);
     }
 
     private void decideLiveness(Draft draft) {

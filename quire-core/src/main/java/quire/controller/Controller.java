@@ -87,7 +87,9 @@ public final class Controller implements Quorum.Listener {
             boolean registered = state.topology().isRegistered(from);
             network.send(from.node(), new Offer(state.clusterId(), state.version(), registered));
         }
-        if (active != null) {
+        if (active != null && message instanceof Hello hello) {
+            active.onHello(new NodeHello(from, hello));
+        } else if (active != null) {
             active.receive(from, message);
         }
     }
@@ -188,7 +190,7 @@ public final class Controller implements Quorum.Listener {
         notLeading();
         LOG.info("This node is now the active controller, in term {}", term);
         active = new ActiveController(config, term, clusterId, state, quorum, network, thread, floors, duplicates);
-        recentHellos.values().forEach(active::checkHistory);
+        recentHellos.values().forEach(active::recall);
         if (predecessor != null) {
             active.succeeds(predecessor, ticksSincePredecessor);
         }

@@ -100,7 +100,7 @@ final class HistoryGuard {
     /** Whether loss has been accepted, here or in the quorum, and no commit says so yet. */
     boolean isEraDue() {
         return eraGivenUp == era()
-                || term / Quorum.TERMS_PER_LOSS > state.lineage().latest().term() / Quorum.TERMS_PER_LOSS;
+                || term / Quorum.TERMS_PER_LOSS > state.lineage().era().term() / Quorum.TERMS_PER_LOSS;
     }
 
     boolean hasBegunTenure() {
@@ -109,14 +109,14 @@ final class HistoryGuard {
 
     /** Every tenure leaves room for a history that may have been lost unnoticed, but for the one that founds the cluster. */
     Change beginTenure() {
-        var tenure = new Lineage.Tenure(tenureId, term, state.version() + 1);
+
         long nextTopicNumber = histories()
                 .mapToLong(history -> history.highestTopicNumber() + 1)
                 .reduce(state.catalog().nextTopicNumber(), Math::max);
         return state.clusterId() == 0 && !isEraDue()
-                ? new Change.BeginTenure(tenure, nextTopicNumber, state.nextProducerId())
+                ? new Change.BeginTenure(tenureId, nextTopicNumber, state.nextProducerId())
                 : new Change.BeginTenure(
-                        tenure,
+                        tenureId,
                         floors.topicNumberAbove(nextTopicNumber),
                         floors.producerIdAbove(state.nextProducerId()));
     }
@@ -137,7 +137,7 @@ final class HistoryGuard {
                 state.version(),
                 era);
         draft.add(beginTenure());
-        draft.add(new Change.BeginEra(new Lineage.Era(era, forked)));
+        draft.add(new Change.BeginEra(new Lineage.Era(era, term, forked)));
         draft.journals().forEach(row -> draft.put(row.unverified(era)));
         for (NodeInfo node : draft.nodes()) {
             draft.put(new NodeInfo(

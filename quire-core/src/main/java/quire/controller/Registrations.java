@@ -11,27 +11,52 @@ final class Registrations {
     /** How long a node's id is kept from a process that has been refused as its duplicate. */
     private static final int RESTART_SECONDS = 20;
 
+    private final long clusterId;
+    private final HistoryGuard history;
     private final FailureDetector detector;
     private final DuplicateIds duplicates;
     private final Network network;
     private final Map<Integer, NodeHello> waiting = new TreeMap<>();
 
-    Registrations(FailureDetector detector, DuplicateIds duplicates, Network network) {
+    Registrations(
+            long clusterId, HistoryGuard history, FailureDetector detector, DuplicateIds duplicates, Network network) {
+        this.clusterId = clusterId;
+        this.history = history;
         this.detector = detector;
         this.duplicates = duplicates;
         this.network = network;
+    }
+
+    /** Takes note of what the node knows. Returns false if it belongs to another cluster, or must start again. */
+    boolean hear(NodeHello asking) {
+        if (asking.hello().clusterId() != 0 && asking.hello().clusterId() != clusterId) {
+            return false;
+        }
+        history.hear(asking);
+        if (history.isStranded(asking)) {
+            reject(
+                    asking,
+                    true,
+                    "this node runs on metadata that the controllers have lost, and an operator has accepted the loss;"
+                            + " start it again with the same disk, and it will catch up");
+            return false;
+        }
+        if (!history.haltedFor().isEmpty()) {
+            reject(asking, false, history.haltedFor());
+        }
+        return true;
+    }
+
+    private void reject(NodeHello asking, boolean fatal, String reason) {
+        network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), fatal, reason));
     }
 
     void add(NodeHello hello) {
         waiting.put(hello.member().node(), hello);
     }
 
-    void clear() {
-        waiting.clear();
-    }
-
     void decide(Draft draft) {
-        waiting.values().forEach(hello -> register(hello, draft));
+        waiting.values().stream().filter(hello -> !history.isStranded(hello)).forEach(hello -> register(hello, draft));
         waiting.clear();
     }
 
@@ -63,7 +88,7 @@ final class Registrations {
                 && detector.heardWithin(known, RESTART_SECONDS)) {
             String reason = "this process was refused as a duplicate of node " + known.id() + " at " + known.address()
                     + ", and replaces it only once that has been gone for " + RESTART_SECONDS + " s";
-            network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), false, reason));
+            reject(asking, false, reason);
             return false;
         }
         return true;

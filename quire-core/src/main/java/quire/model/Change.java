@@ -5,7 +5,7 @@ public sealed interface Change {
     record Founded(long clusterId) implements Change {}
 
     /** In a controller's first commit, before it hands out any id. */
-    record BeginTenure(Lineage.Tenure tenure, long nextTopicNumber, long nextProducerId) implements Change {}
+    record BeginTenure(long id, long nextTopicNumber, long nextProducerId) implements Change {}
 
     record BeginEra(Lineage.Era era) implements Change {}
 
@@ -30,10 +30,8 @@ public sealed interface Change {
     static void write(Change change, ByteWriter out) {
         switch (change) {
             case Founded(long clusterId) -> out.int8(0).int64(clusterId);
-            case BeginTenure c -> {
-                c.tenure().write(out.int8(20));
-                out.int64(c.nextTopicNumber()).int64(c.nextProducerId());
-            }
+            case BeginTenure c ->
+                out.int8(20).int64(c.id()).int64(c.nextTopicNumber()).int64(c.nextProducerId());
             case BeginEra(Lineage.Era era) -> era.write(out.int8(21));
             case PutNode(NodeInfo node) -> node.write(out.int8(1));
             case RemoveNode(int node) -> out.int8(2).int32(node);
@@ -51,7 +49,7 @@ public sealed interface Change {
         int tag = in.int8();
         return switch (tag) {
             case 0 -> new Founded(in.int64());
-            case 20 -> new BeginTenure(Lineage.Tenure.read(in), in.int64(), in.int64());
+            case 20 -> new BeginTenure(in.int64(), in.int64(), in.int64());
             case 21 -> new BeginEra(Lineage.Era.read(in));
             case 1 -> new PutNode(NodeInfo.read(in));
             case 2 -> new RemoveNode(in.int32());

@@ -83,7 +83,7 @@ public final class ClusterState {
             switch (change) {
                 case Change.Founded(long id) -> clusterId = id;
                 case Change.BeginTenure begun -> {
-                    lineage = lineage.with(begun.tenure());
+                    lineage = lineage.with(new Lineage.Tenure(begun.id(), set.version()));
                     catalog.skipNumbersBelow(begun.nextTopicNumber());
                     nextProducerId = begun.nextProducerId();
                 }

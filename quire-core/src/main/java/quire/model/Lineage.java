@@ -9,39 +9,40 @@ import java.util.stream.Stream;
  * @param tenures the latest ones, oldest first
  */
 public record Lineage(Era era, List<Tenure> tenures) {
-    static final Lineage EMPTY = new Lineage(new Era(0, List.of()), List.of());
+    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of()), List.of());
     private static final int TENURES_KEPT = 256;
 
     /**
      * The time since an operator last accepted the loss of metadata.
      *
      * @param number 0 if none ever has. Otherwise it is above every earlier era and epoch, and epochs go on from it.
+     * @param term the quorum's, when it began
      * @param forkedJournals those that had already gone on without the nodes that knew the lost history
      */
-    public record Era(int number, List<Integer> forkedJournals) {
+    public record Era(int number, long term, List<Integer> forkedJournals) {
         void write(ByteWriter out) {
-            out.int32(number).list(forkedJournals, (journal, o) -> o.int32(journal));
+            out.int32(number).int64(term).list(forkedJournals, (journal, o) -> o.int32(journal));
         }
 
         static Era read(ByteReader in) {
-            return new Era(in.int32(), in.list(ByteReader::int32));
+            return new Era(in.int32(), in.int64(), in.list(ByteReader::int32));
         }
     }
 
     /**
      * One controller's time as the active one.
      *
-     * @param id random, because a quorum that has gone back uses its terms again too
+     * @param id random, because a quorum that has gone back uses its terms again
      */
-    public record Tenure(long id, long term, long firstVersion) {
-        private static final Tenure NONE = new Tenure(0, 0, 0);
+    public record Tenure(long id, long firstVersion) {
+        private static final Tenure NONE = new Tenure(0, 0);
 
         void write(ByteWriter out) {
-            out.int64(id).int64(term).int64(firstVersion);
+            out.int64(id).int64(firstVersion);
         }
 
         static Tenure read(ByteReader in) {
-            return new Tenure(in.int64(), in.int64(), in.int64());
+            return new Tenure(in.int64(), in.int64());
         }
     }
 

@@ -80,7 +80,7 @@ final class Gatekeeper {
                 .filter(answer -> answer.stage() != VoteGate.Stage.OPEN)
                 .forEach(answer -> boots.add(answer.boot()));
         excusedBoots = boots;
-        LOG.warn("The operator accepts loss: going ahead without controllers {}", survey.silent());
+        LOG.warn("The operator accepts loss: going ahead with the best log among the running controllers");
     }
 
     /** Returns whether anything changed, in which case another review may get further. */

@@ -263,6 +263,29 @@ class BadDiskTest {
     }
 
     @Test
+    void twoEmptyDisksDoNotFormAQuorumWithAStaleOneUntilTheOperatorSaysSo() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            int stale = voters.allBut(voters.found())[0];
+            int[] emptied = voters.allBut(stale);
+            voters.stop(stale);
+            voters.commit("doomed");
+            voters.stop(emptied);
+            voters.wipe(emptied[0]);
+            voters.wipe(emptied[1]);
+
+            voters.start(1, 2, 3);
+            voters.await(
+                    "a reason", () -> voters.status(stale).waitingFor().contains("a majority, are empty or damaged"));
+            staysTrue("no leader", () -> voters.currentLeader().isEmpty());
+
+            voters.quorum(stale).acceptLoss();
+            voters.forgetAcknowledged("doomed");
+            voters.commit("afterwards");
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
     void afterTheOperatorAcceptsLossAnAbsentVoterGivesUpWhatOnlyItHeld() throws IOException {
         try (Voters voters = new Voters(root, 3)) {
             Switchboard network = voters.throughSwitchboard();

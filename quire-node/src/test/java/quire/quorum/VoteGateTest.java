@@ -54,6 +54,22 @@ class VoteGateTest {
     }
 
     @Test
+    void notEvenAllFiveAreEnoughWhenThreeHaveLostTheirDisks() {
+        Report lost = report(DiskState.LOST, LogEnd.NONE);
+        Survey all = OF_FIVE.with(2, lost).with(3, lost).with(4, lost).with(5, kept(7));
+
+        assertThat(VoteGate.CLOSED.review(kept(7), new LogEnd(3, 7), all, 0).stage())
+                .isEqualTo(Stage.WAITING);
+    }
+
+    @Test
+    void aVoterThatWaitsForAbsentOnesAdvisesStartingThemAndNotLoss() {
+        assertThat(WaitingReason.of(kept(7), OF_FIVE.with(2, kept(7))))
+                .contains("with an empty disk")
+                .doesNotContain("accept");
+    }
+
+    @Test
     void theFloorDropsWhenTheOnlyHolderOfTheLastEntryGoesAndEnoughOthersRemain() {
         Report own = kept(7);
         Survey all = OF_FIVE.with(2, kept(8)).with(3, kept(7)).with(4, kept(7)).with(5, kept(7));

@@ -70,6 +70,10 @@ public final class Attempt {
         return new String(batch, TEXT_AT, batch.length - TEXT_AT, StandardCharsets.UTF_8);
     }
 
+    public String text() {
+        return content.text();
+    }
+
     public boolean isAnswered() {
         return result != null;
     }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -172,7 +173,9 @@ public final class SimulatedCluster {
                 }
             }
         }
-        return List.copyOf(partitions.values());
+        return partitions.values().stream()
+                .sorted(Comparator.comparingLong(partition -> partition.topic().number()))
+                .toList();
     }
 
     SimulatedPartition partition(long id) {

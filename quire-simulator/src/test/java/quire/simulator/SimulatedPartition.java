@@ -27,6 +27,8 @@ public final class SimulatedPartition {
     final PartitionHistory history;
     private final World world;
     private final int index;
+    private final long id;
+    private final int journal;
     private Topic lastKnownTopic;
 
     SimulatedPartition(SimulatedCluster cluster, Topic topic, int index) {
@@ -34,6 +36,8 @@ public final class SimulatedPartition {
         this.world = cluster.world;
         this.lastKnownTopic = topic;
         this.index = index;
+        this.id = topic.partitionId(index);
+        this.journal = topic.journalOf(index);
         this.history = new PartitionHistory(world, this);
     }
 
@@ -44,11 +48,11 @@ public final class SimulatedPartition {
     }
 
     public long id() {
-        return lastKnownTopic.partitionId(index);
+        return id;
     }
 
     public int journal() {
-        return lastKnownTopic.journalOf(index);
+        return journal;
     }
 
     boolean isDeleted() {

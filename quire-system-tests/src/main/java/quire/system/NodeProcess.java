@@ -70,6 +70,13 @@ public final class NodeProcess {
         port = newPort;
     }
 
+    /** Another process with this node's id and options, not yet started. The caller must end it. */
+    public NodeProcess twin(int twinPort, Path twinData) {
+        var elsewhere = new Placement(host(), twinPort, twinData, placement.wrapper());
+        return new NodeProcess(
+                id, elsewhere, options, javaOptions, log.resolveSibling(twinData.getFileName() + ".log"));
+    }
+
     public String address() {
         return host() + ":" + port();
     }

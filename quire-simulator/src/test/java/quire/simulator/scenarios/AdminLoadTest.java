@@ -96,7 +96,13 @@ class AdminLoadTest extends OneJournalStory {
         cluster.deposeController();
 
         assertThat(cluster.await(results)).allMatch(AdminResult::isOk);
-        assertThat(catalog().nextTopicNumber()).isEqualTo(100_003);
+        assertThat(catalog().topics()).hasSize(100_002);
+        // No number was spent on a second try: they have no gap but the one that each new controller leaves.
+        long[] numbers =
+                catalog().topics().stream().mapToLong(Topic::number).sorted().toArray();
+        assertThat(IntStream.range(1, numbers.length).filter(i -> numbers[i] != numbers[i - 1] + 1))
+                .hasSize(1);
+        assertThat(catalog().nextTopicNumber()).isEqualTo(numbers[numbers.length - 1] + 1);
     }
 
     @Test

@@ -27,11 +27,12 @@ class CatalogCacheTest {
     void aRestartPullsNoMoreForAThousandTopicsThanForTen() {
         createTopics(cluster, "few", 10);
         long few = bytesPulledByARestart(node);
+        long fewByTheController = bytesPulledByARestart(cluster.activeController());
 
         createTopics(cluster, "many", 1000);
 
         assertThat(bytesPulledByARestart(node)).isLessThan(few * 5 / 4);
-        assertThat(bytesPulledByARestart(cluster.activeController())).isLessThan(few * 5 / 4);
+        assertThat(bytesPulledByARestart(cluster.activeController())).isLessThan(fewByTheController * 5 / 4);
     }
 
     @Test

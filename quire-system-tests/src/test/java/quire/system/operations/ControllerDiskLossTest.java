@@ -1,0 +1,114 @@
+package quire.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import quire.system.Await;
+import quire.system.Directories;
+import quire.system.NodeProcess;
+import quire.system.TestCluster;
+
+@Execution(ExecutionMode.CONCURRENT)
+class ControllerDiskLossTest {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    @RegisterExtension
+    final TestCluster cluster = TestCluster.ofNodes(4).set("journals", 4);
+
+    @Test
+    void twoEmptyControllersAndAStaleOneWaitForTheOperator() {
+        writeWhatIsKept();
+        cluster.node(3).kill();
+        writeWhatIsForgotten();
+        for (NodeProcess node : cluster.nodes().subList(0, 2)) {
+            node.kill();
+            Directories.delete(metadataOf(node));
+        }
+
+        cluster.startStopped();
+        awaitStatus("controllers 1, 2, a majority, are empty or damaged");
+        assertThat(cluster.node(1).get("/api/cluster").body()).contains("\"topics\":null");
+
+        acceptTheLossAndCheck();
+    }
+
+    @Test
+    void controllersThatAreAllOldCopiesAreExposedByTheNodes() throws IOException {
+        writeWhatIsKept();
+        cluster.killAll();
+        for (NodeProcess node : cluster.controllerNodes()) {
+            copy(metadataOf(node), backupOf(node));
+        }
+        cluster.startStopped();
+        cluster.awaitReady();
+        writeWhatIsForgotten();
+        for (NodeProcess node : cluster.controllerNodes()) {
+            node.kill();
+            Directories.delete(metadataOf(node));
+            Files.move(backupOf(node), metadataOf(node));
+        }
+
+        cluster.startStopped();
+        awaitStatus("metadata has gone back");
+
+        acceptTheLossAndCheck();
+    }
+
+    private void writeWhatIsKept() {
+        cluster.createTopic("kept", 4);
+        cluster.quireWithInput("kept\n", "produce", "kept").checked();
+    }
+
+    private void writeWhatIsForgotten() {
+        cluster.quire("topic", "create", "alice.secret", "--partitions", "4").checked();
+        cluster.quireWithInput("secret\n", "produce", "alice.secret").checked();
+    }
+
+    private void awaitStatus(String words) {
+        Await.until(
+                "the status says: " + words,
+                LIMIT,
+                () -> cluster.node(1).get("/api/cluster").body().contains(words));
+    }
+
+    private void acceptTheLossAndCheck() {
+        assertThat(cluster.quire("controller", "accept-loss").err()).contains("MESSAGES ARE DELETED", "come back");
+        cluster.quire("controller", "accept-loss", "--yes").checked();
+
+        NodeProcess ahead = cluster.node(4);
+        Await.until("the node that was left running stops", LIMIT, () -> !ahead.isRunning());
+        assertThat(ahead.log()).contains("metadata that the controllers have lost");
+        ahead.start();
+        cluster.awaitReady();
+
+        cluster.quire("topic", "create", "bob.inbox", "--partitions", "4").checked();
+        assertThat(cluster.quire("consume", "bob.inbox", "--until-end").checked())
+                .isEmpty();
+        assertThat(cluster.quire("consume", "kept", "--until-end").checked()).isEqualTo("kept\n");
+        cluster.quire("health", "--wait").checked();
+    }
+
+    private static Path metadataOf(NodeProcess node) {
+        return node.data().resolve("controller");
+    }
+
+    private Path backupOf(NodeProcess node) {
+        return cluster.directory().resolve("backup-" + node.id());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        try (Stream<Path> files = Files.walk(from)) {
+            for (Path file : files.toList()) {
+                Files.copy(file, to.resolve(from.relativize(file)));
+            }
+        }
+    }
+}
