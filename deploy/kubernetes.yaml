@@ -71,6 +71,7 @@ spec:
             - --port=9092
             - --controllers=0@quire-0.$(DOMAIN):9092,1@quire-1.$(DOMAIN):9092,2@quire-2.$(DOMAIN):9092,3@quire-3.$(DOMAIN):9092,4@quire-4.$(DOMAIN):9092
             - --set=auth=none
+            - --set=http.hosts=quire,quire.$(NAMESPACE),$(DOMAIN),$(DOMAIN).cluster.local,quire-$(INDEX).quire,quire-$(INDEX).$(DOMAIN).cluster.local
           ports:
             - {name: kafka, containerPort: 9092}
             - {name: peers, containerPort: 9093}

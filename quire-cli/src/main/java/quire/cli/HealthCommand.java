@@ -5,6 +5,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import quire.http.ClusterReport;
+import quire.http.NodeReport;
 
 @Command(
         name = "health",
@@ -45,6 +46,12 @@ final class HealthCommand implements Callable<Integer> {
                                         cluster.topics(),
                                         cluster.partitions()));
         cluster.problems().forEach(problem -> text.append("\n  - ").append(problem));
+        for (ClusterReport.Node node : cluster.nodes()) {
+            if (node.report() instanceof NodeReport report) {
+                report.warnings()
+                        .forEach(warning -> text.append("\n  - warning: on node " + node.id() + ", " + warning));
+            }
+        }
         return text.toString();
     }
 }

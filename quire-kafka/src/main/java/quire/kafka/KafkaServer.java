@@ -28,6 +28,7 @@ import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.quota.GroupQuota;
 import quire.security.Tls;
+import quire.security.admission.Stranger;
 
 /** Serves Kafka clients on behalf of one node. */
 public final class KafkaServer implements AutoCloseable {
@@ -72,7 +73,8 @@ public final class KafkaServer implements AutoCloseable {
         port.open(
                 tls == null
                         ? trusting(new Routes(routes), accounts)
-                        : new Lobby(tls, directory.catalog().tenants(), accounts, routes));
+                        : new Lobby(tls, directory.catalog().tenants(), accounts, routes),
+                tls);
         broker.listen(fetch);
         broker.listen(new Broker.Listener() {
             @Override
@@ -86,7 +88,10 @@ public final class KafkaServer implements AutoCloseable {
     }
 
     private static Visitor.Reception trusting(Routes routes, Accounts accounts) {
-        return _ -> new Visitor.Trusted(routes, new ConnectionAllowance(accounts));
+        return channel -> {
+            Stranger.on(channel).recognise();
+            return new Visitor.Trusted(routes, new ConnectionAllowance(accounts));
+        };
     }
 
     /** The system chooses one if the settings give 0. */

@@ -18,19 +18,19 @@ final class FailedLogins {
     private static final int ALLOWANCE = 20;
     private static final int MAX_REMEMBERED = 20_000;
 
-    private record Key(String origin, @Nullable String login) {}
+    private record Key(long origin, @Nullable String login) {}
 
     private final LinkedHashMap<Key, TokenBucket> failures = new LinkedHashMap<>();
 
     synchronized boolean allows(InetAddress address, String login, long nowNanos) {
-        String origin = Logins.originOf(address);
+        long origin = Logins.networkOf(address);
         return Stream.of(new Key(origin, login), new Key(origin, null))
                 .map(failures::get)
                 .allMatch(bucket -> bucket == null || bucket.waitMillis(ALLOWANCE, nowNanos) == 0);
     }
 
     synchronized void record(InetAddress address, String login, long nowNanos) {
-        String origin = Logins.originOf(address);
+        long origin = Logins.networkOf(address);
         charge(new Key(origin, login), COST_TO_LOGIN, nowNanos);
         charge(new Key(origin, null), COST_TO_ADDRESS, nowNanos);
     }

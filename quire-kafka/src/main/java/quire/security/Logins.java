@@ -1,7 +1,7 @@
 package quire.security;
 
 import java.net.InetAddress;
-import java.util.HexFormat;
+import java.nio.ByteBuffer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.Login;
@@ -10,8 +10,6 @@ import quire.model.Tenants;
 
 /** Checks who is calling. A login that doesn't exist takes the same steps, and as long, as a wrong password. */
 public final class Logins {
-    private static final int IPV6_NETWORK_BYTES = 8;
-
     public enum Verdict {
         ACCEPTED,
         WRONG,
@@ -27,6 +25,7 @@ public final class Logins {
     private final Tls tls;
     private final Tenants tenants;
     private final FailedLogins failures = new FailedLogins();
+    private final RecentLogins recent = new RecentLogins();
 
     public Logins(Tls tls, Tenants tenants) {
         this.tls = tls;
@@ -34,15 +33,15 @@ public final class Logins {
     }
 
     /** What limits per address apply to. Whoever has one IPv6 address has all of its network's. */
-    public static String originOf(InetAddress address) {
-        byte[] bytes = address.getAddress();
-        return HexFormat.of().formatHex(bytes, 0, Math.min(bytes.length, IPV6_NETWORK_BYTES));
+    public static long networkOf(InetAddress address) {
+        ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
+        return bytes.remaining() < Long.BYTES ? Integer.toUnsignedLong(bytes.getInt()) : bytes.getLong();
     }
 
     public Claim claim(String givenName) {
         String name = Login.isLegalName(givenName) ? givenName : "";
         Login login = find(name);
-        Verifier decoy = Verifier.decoy(tls.secrets().decoySecret, name);
+        Verifier decoy = Verifier.decoy(tls.folder().operators().decoySecret(), name);
         return new Claim(name, login, login == null ? decoy : Verifier.decode(login.verifier()));
     }
 
@@ -57,6 +56,9 @@ public final class Logins {
             if (tenants.isSuspended(claim.login().tenant())) {
                 Audit.refusal(claim.name(), from.getHostAddress(), "log in", "the tenant is suspended");
                 return Verdict.SUSPENDED;
+            }
+            if (recent.isNews(claim.name(), from, System.nanoTime())) {
+                Audit.record(claim.name(), from.getHostAddress(), "log in", "done");
             }
             return Verdict.ACCEPTED;
         }
@@ -77,7 +79,7 @@ public final class Logins {
 
     private @Nullable Login find(String name) {
         return Login.tenantOf(name).equals(Tenant.OPERATOR)
-                ? tls.secrets().operators.get(name)
+                ? tls.folder().operators().logins().get(name)
                 : tenants.login(name);
     }
 }

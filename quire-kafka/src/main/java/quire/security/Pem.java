@@ -11,6 +11,7 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
@@ -40,9 +41,8 @@ public final class Pem {
         return context;
     }
 
-    static SSLContext context(String chain, String key, String authorities)
+    static SSLContext context(List<X509Certificate> certificates, String key, String authorities)
             throws GeneralSecurityException, IOException {
-        List<Certificate> certificates = certificates(chain);
         KeyStore store = emptyStore();
         store.setKeyEntry(
                 "own", keyFor(certificates.getFirst(), key), NO_PASSWORD, certificates.toArray(Certificate[]::new));
@@ -51,6 +51,8 @@ public final class Pem {
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(keys.getKeyManagers(), trust(authorities).getTrustManagers(), null);
         context.getServerSessionContext().setSessionCacheSize(CACHED_SESSIONS);
+        // So that a node which dials sees the other's certificate again, and notices when it has expired.
+        context.getClientSessionContext().setSessionTimeout(1);
         return context;
     }
 
@@ -69,13 +71,13 @@ public final class Pem {
         return trust;
     }
 
-    private static List<Certificate> certificates(String text) throws GeneralSecurityException {
+    static List<X509Certificate> certificates(String text) throws GeneralSecurityException {
         var found = CertificateFactory.getInstance("X.509")
                 .generateCertificates(new ByteArrayInputStream(text.getBytes(UTF_8)));
         if (found.isEmpty()) {
             throw new GeneralSecurityException("a file that should hold certificates has none");
         }
-        return List.copyOf(found);
+        return found.stream().map(X509Certificate.class::cast).toList();
     }
 
     /** Checks that the two belong together, since a renewal replaces one file before the other. */

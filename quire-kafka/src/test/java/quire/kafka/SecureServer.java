@@ -50,7 +50,7 @@ final class SecureServer implements AutoCloseable {
     private final Tls tls;
 
     SecureServer() throws IOException {
-        tls = Tls.watch(FOLDER);
+        tls = Tls.watch(FOLDER, "127.0.0.1");
         server = KafkaServer.start(
                 TestServer.config(port, new NewTopics(true, 1), Limits.USUAL),
                 broker,

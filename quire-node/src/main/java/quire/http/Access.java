@@ -21,7 +21,7 @@ import quire.security.Tls;
  * How a caller reaches HTTP ports.
  *
  * @param sockets null for plain HTTP
- * @param login null for a node, whose certificate is enough, and for health checks
+ * @param login null for a node, whose certificate is enough to ask for a report, and for health checks
  */
 public record Access(
         @Nullable SSLSocketFactory sockets, @Nullable ClientLogin login) {

@@ -4,25 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Base64;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLPeerUnverifiedException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.Login;
+import quire.model.NodeInfo;
 import quire.model.Tenant;
-import quire.model.Tenants;
 import quire.security.Audit;
 import quire.security.ClientLogin;
 import quire.security.Logins;
 import quire.security.Tls;
+import quire.security.admission.Stranger;
 
-/** Lets anybody ask about health. On a secure node, all else takes an operator's password or a node's certificate. */
+/** Lets anybody ask about health. On a secure node, all else takes an operator's password, except that other nodes may ask for this one's report. */
 final class Doorkeeper {
     private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/ready");
+    private static final String FOR_NODES = "/api/node";
     private static final String BASIC = "Basic ";
 
     /** @param login null unless a password was given */
@@ -32,31 +36,51 @@ final class Doorkeeper {
         }
     }
 
-    private final @Nullable Tls tls;
+    private final NodeView node;
+    private final HostCheck hosts;
+    private final Consumer<Channel> onKnown;
     private final @Nullable Logins logins;
 
-    Doorkeeper(@Nullable Tls tls, Tenants tenants) {
-        this.tls = tls;
-        this.logins = tls == null ? null : new Logins(tls, tenants);
+    /** @param onKnown told, on the connection's loop, of each caller that has proved who it is or needn't */
+    Doorkeeper(NodeView node, HostCheck hosts, Consumer<Channel> onKnown) {
+        this.node = node;
+        this.hosts = hosts;
+        this.onKnown = onKnown;
+        Tls tls = node.tls();
+        this.logins = tls == null
+                ? null
+                : new Logins(tls, node.broker().cluster().catalog().tenants());
     }
 
-    /** Fails with an {@link ApiException} if the caller may not go on. */
-    CompletableFuture<Pass> check(Channel channel, String path, String authorization) {
+    /** Throws or fails with an {@link ApiException} if the caller may not go on. */
+    CompletableFuture<Pass> check(Channel channel, String path, HttpHeaders headers) {
         InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-        if (tls == null || logins == null || OPEN_PATHS.contains(path)) {
+        if (OPEN_PATHS.contains(path)) {
             return completedFuture(new Pass("anonymous", from, null));
         }
-        try {
-            var node = channel.pipeline()
-                    .get(SslHandler.class)
-                    .engine()
-                    .getSession()
-                    .getPeerPrincipal();
-            return completedFuture(new Pass("node " + node.getName(), from, null));
-        } catch (SSLPeerUnverifiedException _) {
-            Logins known = logins;
-            return CompletableFuture.supplyAsync(() -> operator(known, parse(authorization), from), tls.operatorWork());
+        hosts.require(headers.get(HttpHeaderNames.HOST, ""));
+        Logins known = logins;
+        if (known == null || (path.equals(FOR_NODES) && isNode(channel))) {
+            onKnown.accept(channel);
+            return completedFuture(new Pass(known == null ? "anonymous" : "a node", from, null));
         }
+        ClientLogin given = parse(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+        return Stranger.on(channel)
+                .work(() -> operator(known, given, from))
+                .thenApplyAsync(
+                        pass -> {
+                            onKnown.accept(channel);
+                            return pass;
+                        },
+                        channel.eventLoop());
+    }
+
+    private boolean isNode(Channel channel) {
+        return Stream.concat(
+                        node.controllers().values().stream(),
+                        node.broker().cluster().topology().nodes().values().stream()
+                                .map(NodeInfo::address))
+                .anyMatch(address -> Tls.peerIs(channel, address.host()));
     }
 
     private static Pass operator(Logins logins, ClientLogin given, InetAddress from) {

@@ -8,14 +8,15 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,50 +25,33 @@ import org.slf4j.LoggerFactory;
 final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
-    private static final int SECONDS_TO_ASK = 10;
     private static final int SECONDS_TO_FINISH = 60;
 
     private final Routes routes;
     private final Doorkeeper doorkeeper;
-    private boolean asked;
 
     Exchange(Routes routes, Doorkeeper doorkeeper) {
         this.routes = routes;
         this.doorkeeper = doorkeeper;
     }
 
-    /** Deadlines run from the start, so that sending or reading a byte now and then doesn't put them off. */
+    /** The deadline runs from the start, so that reading a byte now and then doesn't put it off. */
     @Override
-    public void channelActive(ChannelHandlerContext context) {
-        var toAsk = context.executor()
-                .schedule(
-                        () -> {
-                            if (!asked) {
-                                context.close();
-                            }
-                        },
-                        SECONDS_TO_ASK,
-                        TimeUnit.SECONDS);
-        var toFinish = context.executor().schedule(() -> context.close(), SECONDS_TO_FINISH, TimeUnit.SECONDS);
-        context.channel().closeFuture().addListener(_ -> {
-            toAsk.cancel(false);
-            toFinish.cancel(false);
-        });
+    public void handlerAdded(ChannelHandlerContext context) {
+        var deadline = context.executor().schedule(() -> context.close(), SECONDS_TO_FINISH, TimeUnit.SECONDS);
+        context.channel().closeFuture().addListener(_ -> deadline.cancel(false));
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-        if (asked) {
-            return;
-        }
-        asked = true;
+        boolean wantsBody = !request.method().equals(HttpMethod.HEAD);
         CompletableFuture<Response> answer;
         try {
             answer = answer(request, context);
         } catch (RuntimeException e) {
             answer = CompletableFuture.failedFuture(e);
         }
-        answer.exceptionally(Exchange::explain).thenAccept(response -> send(response, context));
+        answer.exceptionally(Exchange::explain).thenAccept(response -> send(response, wantsBody, context));
     }
 
     @Override
@@ -94,7 +78,7 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
             Map<String, List<String>> parameters = uri.parameters();
             byte[] body = ByteBufUtil.getBytes(request.content());
             return doorkeeper
-                    .check(context.channel(), path, request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))
+                    .check(context.channel(), path, request.headers())
                     .thenCompose(pass -> routes.answer(new Request(method, path, parameters, body, pass)));
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
@@ -104,8 +88,8 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static Response explain(Throwable thrown) {
         Throwable cause =
                 thrown instanceof CompletionException && thrown.getCause() != null ? thrown.getCause() : thrown;
-        if (cause instanceof RejectedExecutionException) {
-            return Response.text(ApiException.UNAVAILABLE, "too many logins at once; try again");
+        if (cause instanceof CancellationException) {
+            return Response.text(ApiException.UNAVAILABLE, "the connection closed before its password was checked");
         }
         if (cause instanceof ApiException refusal) {
             return Response.text(refusal.status(), refusal.reason());
@@ -114,17 +98,20 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
         return Response.text(HttpResponseStatus.INTERNAL_SERVER_ERROR.code(), "internal error: " + cause);
     }
 
-    private static void send(Response response, ChannelHandlerContext context) {
+    private static void send(Response response, boolean withBody, ChannelHandlerContext context) {
         var message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
                 HttpResponseStatus.valueOf(response.status()),
-                Unpooled.wrappedBuffer(response.body()));
+                withBody ? Unpooled.wrappedBuffer(response.body()) : Unpooled.EMPTY_BUFFER);
         message.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, response.type())
                 .set(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
                 .set(HttpHeaderNames.CONNECTION, "close")
                 .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-                .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src 'self' data:")
+                .set(
+                        HttpHeaderNames.CONTENT_SECURITY_POLICY,
+                        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'")
+                .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
                 .set("x-content-type-options", "nosniff");
         if (response.status() == ApiException.UNAUTHORIZED) {
             message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"Quire operators\"");

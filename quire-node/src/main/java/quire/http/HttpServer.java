@@ -1,82 +1,98 @@
 package quire.http;
 
-import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
-import quire.security.Tls;
+import quire.security.admission.GuardedPort;
+import quire.security.admission.PortKind;
+import quire.security.admission.Stranger;
 
-/** Listens on a node's HTTP port, with one thread. */
+/** Serves a node's HTTP port, with one thread. */
 public final class HttpServer implements AutoCloseable {
-    private static final int MAX_CONNECTIONS = 256;
+    private static final int MAX_KNOWN_CALLERS = 256;
 
     /** For a batch of new tenants. */
     private static final int MAX_BODY_BYTES = 64 << 10;
 
-    private final EventLoopGroup loop;
+    private final EventLoopGroup loop = GuardedPort.newLoop("http");
+    private final SequencedSet<Channel> known = new LinkedHashSet<>();
+    private final GuardedPort port;
 
-    private HttpServer(EventLoopGroup loop) {
-        this.loop = loop;
-    }
-
-    /** @throws IOException with a one-line message, if the port can't be had */
-    public static HttpServer start(String bindHost, int port, NodeView node) throws IOException {
+    /**
+     * @param names besides addresses and localhost, what callers may call this node
+     * @throws IOException with a one-line message, if the port can't be had
+     */
+    public HttpServer(String bindHost, int number, Collection<String> names, NodeView node) throws IOException {
         var routes = new Routes(node);
-        Tls tls = node.tls();
-        var doorkeeper = new Doorkeeper(tls, node.broker().cluster().catalog().tenants());
-        SequencedSet<Channel> open = new LinkedHashSet<>();
-        var loop = new MultiThreadIoEventLoopGroup(
-                1, Thread.ofPlatform().name("http").daemon().factory(), NioIoHandler.newFactory());
-        ChannelFuture bound = new ServerBootstrap()
-                .group(loop)
-                .channel(NioServerSocketChannel.class)
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        makeRoom(channel, open);
-                        if (tls != null) {
-                            channel.pipeline().addLast(tls.acceptOperator());
-                        }
-                        channel.pipeline()
-                                .addLast(new HttpServerCodec())
-                                .addLast(new HttpObjectAggregator(MAX_BODY_BYTES))
-                                .addLast(new Exchange(routes, doorkeeper));
-                    }
-                })
-                .bind(bindHost, port)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
+        var doorkeeper = new Doorkeeper(node, new HostCheck(names, node.tls()), this::recognise);
+        try {
+            port = new GuardedPort(
+                    PortKind.HTTP,
+                    new InetSocketAddress(bindHost, number),
+                    node.tls(),
+                    loop,
+                    channel -> channel.pipeline()
+                            .addLast(new FirstRequestDecoder(), new HttpResponseEncoder())
+                            .addLast(new HttpObjectAggregator(MAX_BODY_BYTES), new Exchange(routes, doorkeeper)));
+        } catch (IOException e) {
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-            throw new IOException(
-                    "can't listen for HTTP on " + bindHost + ":" + port + ": "
-                            + bound.cause().getMessage(),
-                    bound.cause());
+            throw new IOException("can't listen for HTTP on " + bindHost + ":" + number + ": " + e.getMessage(), e);
         }
-        return new HttpServer(loop);
     }
 
-    /** The oldest gives way, so that silent connections can't keep health checks out. */
-    private static void makeRoom(Channel newcomer, SequencedSet<Channel> open) {
-        if (open.size() >= MAX_CONNECTIONS) {
-            open.removeFirst().close();
+    /** The oldest gives way, so that callers who leave their answers unread can't pile up. */
+    private void recognise(Channel caller) {
+        Stranger.on(caller).recognise();
+        if (known.size() >= MAX_KNOWN_CALLERS) {
+            known.removeFirst().close();
         }
-        open.add(newcomer);
-        newcomer.closeFuture().addListener(_ -> open.remove(newcomer));
+        known.add(caller);
+        caller.closeFuture().addListener(_ -> known.remove(caller));
     }
 
     @Override
     public void close() {
+        port.close();
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+    }
+
+    /** Drops all that follows the first request, so that nothing answers a connection twice. */
+    private static final class FirstRequestDecoder extends HttpRequestDecoder {
+        private boolean begun;
+        private boolean ended;
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws Exception {
+            if (!ended) {
+                super.decode(context, in, out);
+            }
+            for (int i = 0; i < out.size(); i++) {
+                // A refused "Expect:" begins the next request without ending its own.
+                ended |= begun && out.get(i) instanceof HttpRequest;
+                begun = true;
+                if (ended) {
+                    ReferenceCountUtil.release(out.remove(i--));
+                } else {
+                    ended = out.get(i) instanceof LastHttpContent;
+                }
+            }
+            if (ended) {
+                in.skipBytes(in.readableBytes());
+            }
+        }
     }
 }

@@ -70,12 +70,12 @@ final class Lookup {
     Lookup(NodeView node, Doorkeeper.Pass pass) {
         Tls tls = node.tls();
         if (tls != null) {
-            if (pass.login() == null) {
-                throw new ApiException(ApiException.FORBIDDEN, "searching needs an operator's password");
-            }
-            security.putAll(pass.login().forJava());
-            security.putAll(
-                    Map.of("ssl.truststore.type", "PEM", "ssl.truststore.certificates", tls.trustedByClients()));
+            security.putAll(Objects.requireNonNull(pass.login()).forJava());
+            security.putAll(Map.of(
+                    "ssl.truststore.type",
+                    "PEM",
+                    "ssl.truststore.certificates",
+                    tls.folder().trustedByClients()));
         }
         this.node = node;
         this.cluster = node.broker().cluster();

@@ -6,8 +6,10 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.ReplicaStatus;
@@ -17,6 +19,8 @@ import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.quorum.QuorumStatus;
+import quire.security.SecurityFolder;
+import quire.security.Tls;
 import quire.storage.Store;
 import quire.storage.StoreStats;
 
@@ -26,7 +30,7 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(NodeReport report, KafkaStats clients, ClusterState cluster) {
+    static Response scrape(NodeReport report, KafkaStats clients, ClusterState cluster, @Nullable Tls tls) {
         var metrics = new Metrics();
         metrics.node(report);
         metrics.clients(clients);
@@ -35,6 +39,9 @@ final class Metrics {
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());
         metrics.cluster(cluster);
+        if (tls != null) {
+            metrics.security(tls.folder());
+        }
         metrics.process();
         return metrics.out.finish();
     }
@@ -159,6 +166,17 @@ final class Metrics {
             return ClusterReport.Health.UNAVAILABLE;
         }
         return copies < JournalRow.COPIES ? ClusterReport.Health.DEGRADED : ClusterReport.Health.HEALTHY;
+    }
+
+    private void security(SecurityFolder folder) {
+        folder.expiries()
+                .forEach((file, expiry) -> out.gauge(
+                        "quire.certificate.expiry.seconds",
+                        Duration.between(Instant.now(), expiry).toSeconds(),
+                        "Until the certificate in use, or an authority above it, expires.",
+                        "file",
+                        file));
+        out.gauge("quire.security.warnings", folder.warnings().size(), "What `quire status` warns of on this node.");
     }
 
     private void process() {

@@ -9,18 +9,21 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
 import quire.quorum.QuorumStatus;
+import quire.security.Tls;
 import quire.storage.StoreStats;
 
 /**
  * What one node says of itself: {@code /api/node}.
  *
  * @param notReady empty if the node is ready
+ * @param warnings about its certificates and operators
  * @param quorum null unless the node is a controller
  */
 public record NodeReport(
         int id,
         long uptimeMillis,
         List<String> notReady,
+        List<String> warnings,
         BrokerStatus engine,
         @Nullable QuorumStatus quorum,
         StoreStats storage) {
@@ -43,9 +46,12 @@ public record NodeReport(
         if (quorum != null && !quorum.mayVote()) {
             reasons.add((quorum.needsOperator() ? "" : "may not vote yet: ") + quorum.waitingFor());
         }
+        Tls tls = node.tls();
+        List<String> warnings = tls == null ? List.of() : tls.folder().warnings();
+        reasons.addAll(tls == null ? List.of() : tls.folder().expired());
         engine.notReady().stream().filter(reason -> !reasons.contains(reason)).forEach(reasons::add);
         long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
-        return new NodeReport(node.broker().nodeId(), uptime, reasons, engine, quorum, node.storage());
+        return new NodeReport(node.broker().nodeId(), uptime, reasons, warnings, engine, quorum, node.storage());
     }
 
     boolean mayVote() {

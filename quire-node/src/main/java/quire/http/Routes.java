@@ -13,12 +13,14 @@ final class Routes {
     private static final int SLOW_REQUESTS_AT_ONCE = 32;
 
     private final NodeView node;
+    private final HealthChecks health;
     private final Orders orders;
     private final TenantRoutes tenants;
     private final Semaphore slowRequests = new Semaphore(SLOW_REQUESTS_AT_ONCE);
 
     Routes(NodeView node) {
         this.node = node;
+        this.health = new HealthChecks(() -> NodeReport.of(node));
         this.orders = new Orders(node);
         this.tenants = new TenantRoutes(node, orders);
     }
@@ -26,11 +28,11 @@ final class Routes {
     /** Called on the port's one thread, which health checks must always find free. */
     CompletableFuture<Response> answer(Request request) {
         return switch (request.method() + " " + request.path()) {
-            case "GET /health/live" -> NodeReport.of(node).thenApply(_ -> Response.text(Response.OK, "live"));
-            case "GET /health/ready" -> NodeReport.of(node).thenApply(Routes::readiness);
+            case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
+            case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" ->
                 slowly(() ->
-                        Metrics.scrape(report(), node.clients(), node.broker().cluster()));
+                        Metrics.scrape(report(), node.clients(), node.broker().cluster(), node.tls()));
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));

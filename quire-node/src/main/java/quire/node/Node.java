@@ -52,7 +52,7 @@ public final class Node implements NodeView {
         this.config = config;
         DataFolder.check(config.data());
         this.tls = config.securityFolder().isPresent()
-                ? Tls.watch(config.securityFolder().get())
+                ? Tls.watch(config.securityFolder().get(), config.address().host())
                 : null;
         FoundFiles.flush(config.data());
         this.host = new EngineHost(config, tls, fuse);
@@ -60,7 +60,7 @@ public final class Node implements NodeView {
         this.groups = Groups.start(host.broker());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
-        this.http = HttpServer.start(config.bindHost(), config.address().httpPort(), this);
+        this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
         host.start(voter);
     }
 
@@ -77,7 +77,13 @@ public final class Node implements NodeView {
 
     /** @throws IOException with a one-line message; the caller should then end the process */
     public static Node start(NodeConfig config) throws IOException {
+        PrivateFiles.fromNowOn();
         Node node = new Node(config);
+        // Only now is the folder known to be this node's.
+        PrivateFiles.closeOff(config.data());
+        if (config.isOpenToTheNetwork()) {
+            LOG.warn("With auth=none, whoever can reach {} can read, write and administer", config.bindHost());
+        }
         LOG.info("Node {} is listening on {}, with its data in {}", config.id(), config.address(), config.data());
         WarmUpCue.watch(() -> node.storage().logBytes(), () -> node.clients().requests());
         return node;

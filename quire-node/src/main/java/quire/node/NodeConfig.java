@@ -4,12 +4,14 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import quire.model.Address;
 
 /**
@@ -45,6 +47,11 @@ public record NodeConfig(
                 !settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()),
                 address.host() + " is not a loopback address, and nothing authenticates clients or nodes;"
                         + " add --set auth=scram or, if the network is trusted, add --set auth=none");
+        String bind = settings.get(Settings.BIND);
+        require(
+                !settings.get(Settings.AUTH).isEmpty() || bind.isEmpty() || isLoopback(bind),
+                "bind=" + bind + " is not a loopback address, and nothing authenticates clients or nodes;"
+                        + " add --set auth=scram or, if the network is trusted, add --set auth=none");
         require(
                 settings.get(Settings.AUTH).equals("scram")
                         != settings.get(Settings.SECURITY_DIR).isEmpty(),
@@ -70,7 +77,23 @@ public record NodeConfig(
         if (!bind.isEmpty()) {
             return bind;
         }
-        return isLoopback(address.host()) ? address.host() : "0.0.0.0";
+        // Without auth, a look-up that fails this time must not open every interface.
+        return settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()) ? address.host() : "0.0.0.0";
+    }
+
+    boolean isOpenToTheNetwork() {
+        return securityFolder().isEmpty() && !isLoopback(bindHost());
+    }
+
+    /** What callers of the HTTP port may call this node. */
+    List<String> httpNames() {
+        return Stream.concat(
+                        Stream.of(
+                                address.host(),
+                                controllers.getOrDefault(id, address).host()),
+                        Stream.of(settings.get(Settings.HTTP_HOSTS).split(",")))
+                .filter(name -> !name.isBlank())
+                .toList();
     }
 
     public Optional<Path> securityFolder() {

@@ -32,13 +32,19 @@ public final class Settings {
                     "auth",
                     "",
                     List.of("scram", "none"),
-                    "`scram` puts TLS on every port and requires a login or a node's certificate; see [security.md](security.md). With `none`, whoever reaches the ports can read, write and administer. Unless `--host` is a loopback address, one must be given."));
+                    "`scram` puts TLS on every port and requires a login or a node's certificate; see [security.md](security.md). With `none`, whoever reaches the ports can read, write and administer. Unless `--host` and `bind` are loopback addresses, one must be given."));
 
     public static final Setting<String> SECURITY_DIR = define(
             Setting.text(
                     "security.dir",
                     "",
                     "With `auth=scram`, the folder of certificates and operators' logins. Changes to its files take effect without a restart."));
+
+    public static final Setting<String> HTTP_HOSTS = define(Setting.text(
+            "http.hosts",
+            "",
+            "More names, with commas between them, by which the HTTP port may be reached, such as a load balancer's."
+                    + " Addresses, localhost, `--host` and the names in the node's certificates always work."));
 
     public static final Setting<String> RACK = define(Setting.text(
             "rack", "", "The node's rack or zone. A journal's replicas go to different racks where they can."));

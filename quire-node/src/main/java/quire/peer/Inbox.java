@@ -33,6 +33,9 @@ final class Inbox extends ByteToMessageDecoder {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+        if (dialled == null) {
+            return; // Its port has given it a deadline.
+        }
         context.executor()
                 .schedule(
                         () -> {

@@ -20,6 +20,7 @@ import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.security.Tls;
+import quire.security.admission.Stranger;
 
 /** One node's links to all the others. Any thread may send; all else happens on the loop. */
 public final class PeerLinks implements Network {
@@ -46,6 +47,7 @@ public final class PeerLinks implements Network {
     private final Member self;
     private final Address address;
     private final Sockets sockets;
+    private final PeerIdentities identities;
     private final Receiver receiver;
     private final Frames frames = new Frames();
     private final Map<Integer, Address> addresses;
@@ -69,6 +71,7 @@ public final class PeerLinks implements Network {
         this.self = self;
         this.address = address;
         this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()), tls);
+        this.identities = new PeerIdentities(seeds, tls == null ? (_, _) -> true : Tls::peerIs);
         this.addresses = new HashMap<>(seeds);
         this.receiver = receiver;
     }
@@ -161,7 +164,12 @@ public final class PeerLinks implements Network {
 
     void onGreeting(Channel channel, Greeting greeting, @Nullable Link dialled) {
         int from = greeting.from().node();
+        if (!identities.admit(channel, greeting, topology)) {
+            channel.close();
+            return;
+        }
         if (dialled == null) {
+            Stranger.on(channel).recognise();
             greet(channel, from, greeting.lane());
         }
         boolean foreign = greeting.isForeignTo(receiver.clusterId());
@@ -178,6 +186,7 @@ public final class PeerLinks implements Network {
         // A second process started with a running node's id must not take over that node's links.
         NodeInfo known = topology.node(from);
         if (known == null || !known.isRunning() || known.address().equals(greeting.address())) {
+            identities.linked(channel, greeting.from());
             addresses.put(from, greeting.address());
             link(from, greeting.lane()).offer(channel, greeting.from());
         } else if (greeting.lane() == Message.Lane.CONTROL) {

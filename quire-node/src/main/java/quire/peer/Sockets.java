@@ -1,7 +1,6 @@
 package quire.peer;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -21,7 +20,6 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +27,9 @@ import quire.model.Address;
 import quire.pacing.PacedIo;
 import quire.pacing.Transport;
 import quire.security.Tls;
+import quire.security.admission.GuardedPort;
+import quire.security.admission.PortKind;
+import quire.security.admission.TlsHandler;
 
 /** Opens the sockets between nodes, on epoll where there is one. */
 public final class Sockets {
@@ -50,6 +51,7 @@ public final class Sockets {
     private final InetSocketAddress bound;
     private final @Nullable Tls tls;
     private final ChannelGroup open;
+    private volatile @Nullable GuardedPort port;
 
     Sockets(EventLoop loop, InetSocketAddress bound, @Nullable Tls tls) {
         this.tls = tls;
@@ -67,24 +69,22 @@ public final class Sockets {
 
     /** Blocks, so not for the loop's own thread. */
     void listen(Supplier<ChannelHandler> handler) throws IOException {
-        ChannelFuture listening = new ServerBootstrap()
-                .group(loop)
-                .channel(Transport.BEST.listening())
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(initializer(handler, Tls::acceptNode))
-                .bind(bound)
-                .awaitUninterruptibly();
-        if (!listening.isSuccess()) {
+        try {
+            port = new GuardedPort(PortKind.PEERS, bound, tls, loop, channel -> adopt(channel, handler.get()));
+        } catch (IOException e) {
             throw new IOException(
                     "can't listen for other nodes on " + bound.getHostString() + ":" + bound.getPort() + ": "
-                            + listening.cause().getMessage(),
-                    listening.cause());
+                            + e.getMessage(),
+                    e);
         }
-        open.add(listening.channel());
     }
 
     /** Closes the port and all connections, and any that are opened later. Blocks. */
     void close() {
+        GuardedPort listening = port;
+        if (listening != null) {
+            listening.close();
+        }
         open.close().awaitUninterruptibly(CLOSE_MILLIS);
         // The JDK's selector keeps a closed socket's port until the loop's next turn.
         loop.schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_MILLIS);
@@ -109,7 +109,7 @@ public final class Sockets {
                         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                         // Or the source port, which may be another node's own, stays unusable after closing.
                         .option(ChannelOption.SO_REUSEADDR, true)
-                        .handler(initializer(() -> handler, own -> own.dialNode(to.host(), to.peerPort())))
+                        .handler(dialling(to, handler))
                         .connect(remote, local)
                         .addListener((ChannelFuture done) -> {
                             if (done.isSuccess()) {
@@ -128,25 +128,29 @@ public final class Sockets {
         return result;
     }
 
-    private ChannelHandler initializer(Supplier<ChannelHandler> handler, Function<Tls, ChannelHandler> secure) {
+    private ChannelHandler dialling(Address to, ChannelHandler handler) {
         return new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
-                channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-                channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-                channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
-                channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 1 << 20));
-                if (channel instanceof EpollSocketChannel) {
-                    channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
-                    channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);
-                    channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS);
-                }
                 if (tls != null) {
-                    channel.pipeline().addLast(secure.apply(tls));
+                    channel.pipeline().addLast(TlsHandler.dialling(tls, to.host(), to.peerPort()));
                 }
-                channel.pipeline().addLast(handler.get());
-                open.add(channel);
+                adopt(channel, handler);
             }
         };
+    }
+
+    private void adopt(Channel channel, ChannelHandler handler) {
+        channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setWriteBufferWaterMark(QUEUED_BYTES);
+        channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 1 << 20));
+        if (channel instanceof EpollSocketChannel) {
+            channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_MILLIS);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, PROBE_SECONDS);
+            channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, PROBE_SECONDS);
+        }
+        channel.pipeline().addLast(handler);
+        open.add(channel);
     }
 }

@@ -5,6 +5,7 @@ import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 
 /**
  * A request or its reply on the quorum's port. A connection carries one exchange at a time. Big-endian.
@@ -36,6 +37,8 @@ record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] bod
     }
 
     static final byte[] EMPTY = new byte[0];
+    static final int HEADER_BYTES = 31;
+    private static final int FROM_OFFSET = 3;
     private static final short FORMAT = 0x5101;
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_ENTRY_BYTES;
 
@@ -53,6 +56,20 @@ record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] bod
         out.writeInt(body.length);
         out.write(body);
         out.flush();
+    }
+
+    /** Of the frame whose header begins the buffer. */
+    static int senderOf(ByteBuffer header) {
+        return header.getInt(FROM_OFFSET);
+    }
+
+    /** Of the frame whose header begins the buffer, with that header. */
+    static int sizeOf(ByteBuffer header) throws ProtocolException {
+        int length = header.getInt(HEADER_BYTES - Integer.BYTES);
+        if (header.getShort(0) != FORMAT || length < 0 || length > MAX_BODY_BYTES) {
+            throw new ProtocolException("Not a quorum message of a known format");
+        }
+        return HEADER_BYTES + length;
     }
 
     static Frame read(DataInputStream in) throws IOException {

@@ -101,7 +101,7 @@ final class Links implements AutoCloseable {
                 socket.bind(new InetSocketAddress(own, 0));
             }
             socket.connect(new InetSocketAddress(voter.host(), voter.port()), CONNECT_TIMEOUT_MILLIS);
-            return new Connection(socket, tls == null ? socket : tls.betweenNodes(socket, voter.host()));
+            return new Connection(socket, tls == null ? socket : tls.dial(socket, voter.host()));
         } catch (IOException e) {
             socket.close();
             throw e;

@@ -1,20 +1,35 @@
 package quire.quorum;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.security.Audit;
 import quire.security.Tls;
+import quire.security.admission.GuardedPort;
+import quire.security.admission.PortKind;
+import quire.security.admission.Stranger;
 
-/** Answers the other voters, with a thread for each of their few connections. It outlives restarts of Ratis. */
+/** Answers the other voters, with a thread for each request under way, since answers block. It outlives restarts of Ratis. */
 final class QuorumPort implements AutoCloseable {
     interface Handler {
         Frame answer(Frame request);
@@ -24,88 +39,126 @@ final class QuorumPort implements AutoCloseable {
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(QuorumPort.class);
-    private static final int MAX_CONNECTIONS = 64;
-    private static final int IDLE_TIMEOUT_MILLIS = 10_000;
-    private static final long ACCEPT_RETRY_NANOS = 100_000_000;
+    private static final int IDLE_TIMEOUT_SECONDS = 10;
+    private static final int CLOSE_MILLIS = 500;
+    private static final int NOBODY = -1;
 
-    private final ServerSocket listener;
-    private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+    private final QuorumConfig config;
+    private final EventLoopGroup loop = GuardedPort.newLoop("quorum-port");
+    private final ExecutorService answering = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("quorum-answer").factory());
+    private final CompletableFuture<Handler> handler = new CompletableFuture<>();
+    private final GuardedPort port;
 
-    /** Those that have yet to send a frame, oldest first. They make way for newcomers, so can't keep voters out. */
-    private final Queue<Connection> unproven = new ConcurrentLinkedQueue<>();
-
-    private final @Nullable Tls tls;
-
-    QuorumPort(String host, int port, @Nullable Tls tls) throws IOException {
-        this.tls = tls;
-        listener = new ServerSocket();
+    QuorumPort(QuorumConfig config) throws IOException {
+        this.config = config;
+        var address = new InetSocketAddress(config.bindHost(), config.self().port());
         try {
-            listener.setReuseAddress(true);
-            listener.bind(new InetSocketAddress(host, port));
+            port = new GuardedPort(
+                    PortKind.QUORUM,
+                    address,
+                    config.tls(),
+                    loop,
+                    channel -> channel.pipeline().addLast(new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS), new Calls()));
         } catch (IOException e) {
-            listener.close();
+            loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
             throw new IOException(
-                    "Cannot listen on " + host + ":" + port + " for the controller quorum: " + e.getMessage(), e);
+                    "Cannot listen on " + config.bindHost() + ":" + address.getPort() + " for the controller quorum: "
+                            + e.getMessage(),
+                    e);
         }
     }
 
-    void serve(Handler handler) {
-        Thread.ofPlatform().daemon().name("quorum-accept").start(() -> {
-            while (!listener.isClosed()) {
-                try {
-                    admit(listener.accept(), handler);
-                } catch (IOException _) {
-                    LockSupport.parkNanos(ACCEPT_RETRY_NANOS); // Closed, or out of file descriptors for now.
-                }
-            }
-        });
-    }
-
-    private void admit(Socket socket, Handler handler) throws IOException {
-        socket.setSoTimeout(IDLE_TIMEOUT_MILLIS);
-        Connection connection = new Connection(socket, tls == null ? socket : tls.betweenNodes(socket, null));
-        Connection displaced = connections.size() >= MAX_CONNECTIONS ? unproven.poll() : null;
-        if (displaced != null) {
-            connections.remove(displaced);
-            displaced.close();
-        }
-        connections.add(connection);
-        if (connections.size() > MAX_CONNECTIONS || listener.isClosed()) {
-            connections.remove(connection);
-            connection.close();
-            return;
-        }
-        unproven.add(connection);
-        Thread.ofPlatform().daemon().name("quorum-answer").start(() -> converse(connection, handler));
-    }
-
-    private void converse(Connection connection, Handler handler) {
-        int caller = -1;
-        try (connection) {
-            while (true) {
-                Frame request = connection.receive();
-                if (caller < 0) {
-                    unproven.remove(connection);
-                }
-                caller = request.from();
-                connection.send(handler.answer(request));
-            }
-        } catch (IOException e) {
-            LOG.debug("The connection from controller {} ended: {}", caller, e.toString());
-            handler.hungUp(caller);
-        } finally {
-            unproven.remove(connection);
-            connections.remove(connection);
-        }
+    /** Requests that came earlier have waited for this. */
+    void serve(Handler requests) {
+        handler.complete(requests);
     }
 
     @Override
     public void close() {
-        try {
-            listener.close();
-        } catch (IOException e) {
-            LOG.debug("Closing the quorum's port failed", e);
+        port.close();
+        loop.shutdownGracefully(0, CLOSE_MILLIS, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_MILLIS);
+        answering.shutdown();
+    }
+
+    /** One connection, which carries one exchange at a time. */
+    private final class Calls extends ByteToMessageDecoder {
+        private int caller = NOBODY;
+        private boolean answerDue;
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws IOException {
+            if (!context.channel().isActive()) {
+                in.skipBytes(in.readableBytes());
+            } else if (answerDue) {
+                throw new ProtocolException("A request came before the last one was answered");
+            } else if (in.readableBytes() >= Frame.HEADER_BYTES) {
+                ByteBuffer header =
+                        in.nioBuffer(in.readerIndex(), Frame.HEADER_BYTES).slice();
+                int size = Frame.sizeOf(header);
+                identify(context.channel(), Frame.senderOf(header));
+                if (in.readableBytes() >= size) {
+                    answer(context, Frame.read(new DataInputStream(new ByteBufInputStream(in.readSlice(size)))));
+                }
+            }
         }
-        connections.forEach(Connection::close);
+
+        private void identify(Channel channel, int sender) throws ProtocolException {
+            if (caller != NOBODY && sender == caller) {
+                return;
+            }
+            if (config.tls() != null
+                    && config.others().stream()
+                            .noneMatch(voter -> voter.id() == sender && Tls.peerIs(channel, voter.host()))) {
+                Audit.refusal(
+                        "a would-be node",
+                        String.valueOf(channel.remoteAddress()),
+                        "speak as controller " + sender,
+                        "it has no valid certificate for that controller's host");
+                throw new ProtocolException("It is not controller " + sender);
+            }
+            caller = sender;
+            Stranger.on(channel).recognise();
+        }
+
+        private void answer(ChannelHandlerContext context, Frame request) {
+            answerDue = true;
+            handler.thenApplyAsync(requests -> encode(requests.answer(request)), answering)
+                    .whenCompleteAsync(
+                            (reply, failure) -> {
+                                answerDue = false;
+                                if (failure == null) {
+                                    context.writeAndFlush(reply);
+                                } else {
+                                    exceptionCaught(context, failure);
+                                }
+                            },
+                            context.executor());
+        }
+
+        private static ByteBuf encode(Frame reply) {
+            var bytes = new ByteArrayOutputStream();
+            try {
+                reply.write(new DataOutputStream(bytes));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return Unpooled.wrappedBuffer(bytes.toByteArray());
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            LOG.debug("The connection from controller {} ended: {}", caller, cause.toString());
+            context.close();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            int voter = caller;
+            if (voter != NOBODY) {
+                handler.thenAcceptAsync(requests -> requests.hungUp(voter), answering);
+            }
+        }
     }
 }

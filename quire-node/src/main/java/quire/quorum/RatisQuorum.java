@@ -43,7 +43,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private RatisQuorum(QuorumConfig config, Listener listener, Consumer<String> onFatal) throws IOException {
         this.config = config;
         this.onFatal = onFatal;
-        this.port = new QuorumPort(config.bindHost(), config.self().port(), config.tls());
+        this.port = new QuorumPort(config);
         this.links = new Links(config);
         this.listener = new SerialListener(listener, this::fatal);
         this.supervisor = Thread.ofPlatform().daemon().name("quorum").unstarted(this::supervise);

@@ -85,7 +85,7 @@ final class Scene {
                     was.engine().counters(),
                     List.of(),
                     List.of());
-            return new NodeReport(id, 0, List.of(), engine, was.quorum(), was.storage());
+            return new NodeReport(id, 0, List.of(), List.of(), engine, was.quorum(), was.storage());
         });
         return this;
     }
@@ -112,6 +112,7 @@ final class Scene {
                 id,
                 0,
                 standing == Standing.SERVING ? List.of() : List.of("starting"),
+                List.of(),
                 engine,
                 CONTROLLERS.contains(id) ? quorum : null,
                 new StoreStats(none, 0, 0, 0, 0, 0, 0, 0, 0, 0));

@@ -26,6 +26,17 @@ class NodeConfigTest {
     }
 
     @Test
+    void bindingBeyondLoopbackNeedsTheOperatorsWordToo() {
+        assertThatThrownBy(() -> config("localhost", THREE, Map.of("bind", "0.0.0.0")))
+                .hasMessageContainingAll("bind=0.0.0.0", "--set auth=none");
+        assertThat(config("localhost", THREE, Map.of("bind", "127.0.0.9")).bindHost())
+                .isEqualTo("127.0.0.9");
+        assertThat(config("localhost", THREE, Map.of("bind", "::", "auth", "none"))
+                        .bindHost())
+                .isEqualTo("::");
+    }
+
+    @Test
     void controllersThatCouldNeverFormAQuorumAreRefused() {
         Map.of(
                         "1@a:9092,2@b:9092", "3 or 5",

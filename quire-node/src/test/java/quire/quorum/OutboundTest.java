@@ -21,12 +21,12 @@ class OutboundTest {
     /** Voter 3 may have voted in this election and forgotten it, so voter 2's later vote must not complete a majority. */
     @Test
     void aVoteDoesNotCountIfARestartedVoterSurveyedItsSenderDuringTheElection() throws IOException {
-        QuorumConfig config = new Voters(root, 3).config(1, OptionalLong.empty());
+        Voters voters = new Voters(root, 3);
+        QuorumConfig config = voters.config(1, OptionalLong.empty());
         Gatekeeper candidate = openGate(config);
         Stamps second = new Stamps(new Random(1)::nextLong);
         candidate.stamps().saw(2, second.own());
-        try (QuorumPort port =
-                        new QuorumPort("127.0.0.1", config.others().getFirst().port(), null);
+        try (QuorumPort port = new QuorumPort(voters.config(2, OptionalLong.empty()));
                 Links links = new Links(config)) {
             port.serve(grantingEveryVote(second));
             Outbound outbound = new Outbound(config, links, candidate);

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -23,28 +23,31 @@ import quire.model.Login;
 import quire.security.Audit;
 import quire.security.Logins;
 import quire.security.Scram;
+import quire.security.admission.Stranger;
 
 /** One connection to a secure port. It gets one attempt to log in, and stays only while its login does. */
 final class Guest implements Visitor {
-    /** In calls of {@link #mustLeave}, which stop while this process does. */
-    private static final int SECONDS_TO_LOG_IN = 10;
+    /** A login takes five at most, with ApiVersions asked twice. */
+    private static final int REQUESTS_TO_LOG_IN = 8;
 
     private static final String PLAIN = "PLAIN";
     private static final List<String> MECHANISMS = List.of(Scram.SHA_256.mechanism(), Scram.SHA_512.mechanism(), PLAIN);
 
     private final Lobby lobby;
+    private final Stranger stranger;
     private final InetAddress from;
     private final ConnectionAllowance allowance;
     private @Nullable Conversation conversation;
     private @Nullable Login login;
     private Caller caller = Caller.NOBODY;
-    private int secondsWaited;
+    private int requestsAsStranger;
     private long tenantsVersionChecked = -1;
     private boolean bare;
     private boolean gone;
 
-    Guest(Lobby lobby, InetAddress from, ConnectionAllowance allowance) {
+    Guest(Lobby lobby, Stranger stranger, InetAddress from, ConnectionAllowance allowance) {
         this.lobby = lobby;
+        this.stranger = stranger;
         this.from = from;
         this.allowance = allowance;
     }
@@ -81,18 +84,20 @@ final class Guest implements Visitor {
     }
 
     @Override
+    public void beforeRequest() {
+        if (login == null && ++requestsAsStranger > REQUESTS_TO_LOG_IN) {
+            throw new InvalidRequestException("too many requests before a login");
+        }
+    }
+
+    @Override
     public boolean mustLeave() {
-        return login == null
-                ? ++secondsWaited > SECONDS_TO_LOG_IN
-                : !(lobby.logins.isCurrent(login) && caller.isCurrent());
+        return login != null && !(lobby.logins.isCurrent(login) && caller.isCurrent());
     }
 
     @Override
     public void left() {
         gone = true;
-        if (login == null) {
-            lobby.exit(from);
-        }
         allowance.disconnect();
     }
 
@@ -133,7 +138,7 @@ final class Guest implements Visitor {
             refuse(exchange, Errors.ILLEGAL_SASL_STATE, "A connection logs in once, after a SaslHandshake.");
             return;
         }
-        CompletableFuture.supplyAsync(() -> current.next(message), lobby.tls.clientWork())
+        stranger.work(() -> current.next(message))
                 .exceptionally(_ -> Conversation.MALFORMED)
                 .thenAcceptAsync(step -> take(step, exchange), exchange.loop());
     }
@@ -167,7 +172,7 @@ final class Guest implements Visitor {
                     accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
             return false;
         }
-        lobby.exit(from);
+        stranger.recognise();
         conversation = null;
         login = accepted;
         caller = known;

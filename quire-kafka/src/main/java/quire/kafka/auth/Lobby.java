@@ -1,11 +1,7 @@
 package quire.kafka.auth;
 
-import io.netty.channel.Channel;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.HashMap;
+import io.netty.channel.socket.SocketChannel;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -23,26 +19,19 @@ import quire.model.Tenant;
 import quire.model.Tenants;
 import quire.security.Logins;
 import quire.security.Tls;
+import quire.security.admission.Stranger;
 
-/** Admits connections to a secure port, and bounds what they can take before they have logged in. */
+/** Receives a secure port's connections after their handshakes, and says what they may ask before they have logged in. */
 public final class Lobby implements Visitor.Reception {
     private static final int MAX_FRAME_BYTES = 1024;
-    private static final int MAX_WAITING = 2048;
 
-    /** Once half the places are taken, no address gets more than this, so that one can't keep the others out. */
-    private static final int FAIR_SHARE = 16;
-
-    final Tls tls;
     final Logins logins;
     final Tenants tenants;
     final Routes forMembers;
     final Routes forStrangers;
     private final Accounts accounts;
-    private final Map<String, Integer> waitingByOrigin = new HashMap<>();
-    private int waiting;
 
     public Lobby(Tls tls, Tenants tenants, Accounts accounts, List<Route> routes) {
-        this.tls = tls;
         this.logins = new Logins(tls, tenants);
         this.tenants = tenants;
         this.accounts = accounts;
@@ -57,29 +46,9 @@ public final class Lobby implements Visitor.Reception {
     }
 
     @Override
-    public @Nullable Visitor receive(Channel channel) {
-        if (!(channel.remoteAddress() instanceof InetSocketAddress from) || !enter(from.getAddress())) {
-            return null;
-        }
-        channel.pipeline().addLast(tls.acceptClient());
-        return new Guest(this, from.getAddress(), new ConnectionAllowance(accounts));
-    }
-
-    private synchronized boolean enter(InetAddress from) {
-        String origin = Logins.originOf(from);
-        if (waiting >= MAX_WAITING
-                || (waiting >= MAX_WAITING / 2 && waitingByOrigin.getOrDefault(origin, 0) >= FAIR_SHARE)) {
-            return false;
-        }
-        waiting++;
-        waitingByOrigin.merge(origin, 1, Integer::sum);
-        return true;
-    }
-
-    /** By logging in, or by going away. */
-    synchronized void exit(InetAddress from) {
-        waiting--;
-        waitingByOrigin.computeIfPresent(Logins.originOf(from), (_, count) -> count == 1 ? null : count - 1);
+    public Visitor receive(SocketChannel channel) {
+        return new Guest(
+                this, Stranger.on(channel), channel.remoteAddress().getAddress(), new ConnectionAllowance(accounts));
     }
 
     /** Null if the login has gone since its password was checked. */

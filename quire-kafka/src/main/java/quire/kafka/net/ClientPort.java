@@ -1,11 +1,6 @@
 package quire.kafka.net;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -28,11 +23,12 @@ import quire.broker.Broker;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
 import quire.pacing.PacedIo;
-import quire.pacing.Transport;
+import quire.security.Tls;
+import quire.security.admission.GuardedPort;
+import quire.security.admission.PortKind;
 
 /** The listening socket and the event loops behind it. */
 public final class ClientPort {
-    private static final int ACCEPT_BACKLOG = 4096;
     private static final int PAGE_BYTES = 8192;
     /** Chunks of 4 MiB, the least that a loop takes from the system. */
     private static final int PAGES_PER_CHUNK_LOG2 = 9;
@@ -42,7 +38,7 @@ public final class ClientPort {
     private final EventLoopGroup group;
     private final PooledByteBufAllocator allocator;
     private final Map<EventExecutor, Loop> loops = new LinkedHashMap<>();
-    private @Nullable Channel listener;
+    private @Nullable GuardedPort listener;
 
     public ClientPort(KafkaConfig config, Broker broker) {
         this.config = config;
@@ -61,44 +57,40 @@ public final class ClientPort {
         return List.copyOf(loops.values());
     }
 
-    public void open(Visitor.Reception reception) throws IOException {
-        ChannelFuture bound = new ServerBootstrap()
-                .group(group)
-                .channel(Transport.BEST.listening())
-                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true)
-                .childOption(ChannelOption.ALLOCATOR, allocator)
-                .childHandler(new ChannelInitializer<SocketChannel>() {
-                    @Override
-                    protected void initChannel(SocketChannel channel) {
-                        accept(channel, reception);
-                    }
-                })
-                .bind(config.bindHost(), config.port())
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
+    /** @param tls null to serve in the clear */
+    public void open(Visitor.Reception reception, @Nullable Tls tls) throws IOException {
+        var service = new GuardedPort.Service() {
+            @Override
+            public boolean isOpen() {
+                return admitsClients.getAsBoolean();
+            }
+
+            @Override
+            public void serve(SocketChannel channel) {
+                // Asked again, since the others may have been dismissed during its handshake.
+                if (isOpen()) {
+                    Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
+                    channel.config().setAllocator(allocator);
+                    channel.pipeline().addLast(new Connection(channel, loop, reception.receive(channel)));
+                } else {
+                    channel.close();
+                }
+            }
+        };
+        try {
+            var address = new InetSocketAddress(config.bindHost(), config.port());
+            listener = new GuardedPort(PortKind.CLIENTS, address, tls, group, service);
+        } catch (IOException e) {
             close();
-            String reason = Objects.requireNonNullElse(bound.cause().getMessage(), "no such address");
             throw new IOException(
-                    "cannot listen for clients on %s:%d: %s".formatted(config.bindHost(), config.port(), reason),
-                    bound.cause());
+                    "cannot listen for clients on %s:%d: %s"
+                            .formatted(config.bindHost(), config.port(), e.getMessage()),
+                    e);
         }
-        listener = bound.channel();
     }
 
     public int number() {
-        return ((InetSocketAddress) Objects.requireNonNull(listener).localAddress()).getPort();
-    }
-
-    private void accept(SocketChannel channel, Visitor.Reception reception) {
-        Visitor visitor = admitsClients.getAsBoolean() ? reception.receive(channel) : null;
-        if (visitor != null) {
-            Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
-            channel.pipeline().addLast(new Connection(channel, loop, visitor));
-        } else {
-            channel.close();
-        }
+        return Objects.requireNonNull(listener).number();
     }
 
     /** Closes every connection once it has had the replies that are ready. */
@@ -127,7 +119,7 @@ public final class ClientPort {
 
     public void close() {
         if (listener != null) {
-            listener.close().awaitUninterruptibly(100);
+            listener.close();
         }
         dismissClients()
                 .completeOnTimeout(null, Connection.FAREWELL_MILLIS + 100, TimeUnit.MILLISECONDS)

@@ -79,6 +79,7 @@ final class Intake {
 
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
     void start(Lane lane, Outbox outbox) {
+        connection.visitor.beforeRequest();
         ByteBuffer frame = inbox.frame();
         RequestHeader header = connection.visitor.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
         Exchange exchange = new Exchange(connection, lane, header, reservedBytes);

@@ -1,7 +1,6 @@
 package quire.kafka.net;
 
-import io.netty.channel.Channel;
-import org.jspecify.annotations.Nullable;
+import io.netty.channel.socket.SocketChannel;
 import quire.kafka.Caller;
 import quire.kafka.quota.ConnectionAllowance;
 
@@ -24,6 +23,9 @@ public interface Visitor {
         return false;
     }
 
+    /** Called before each request starts. Throws to close the connection instead. */
+    default void beforeRequest() {}
+
     /** Asked about once a second. */
     default boolean mustLeave() {
         return false;
@@ -33,9 +35,7 @@ public interface Visitor {
 
     /** Meets each new connection. */
     interface Reception {
-        /** Null turns it away. May put handlers ahead of the connection's own. */
-        @Nullable
-        Visitor receive(Channel channel);
+        Visitor receive(SocketChannel channel);
     }
 
     /** While authentication is off. */

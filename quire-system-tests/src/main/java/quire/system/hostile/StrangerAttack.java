@@ -116,7 +116,8 @@ public enum StrangerAttack {
         }
     }
 
-    private static byte[] request(ApiKeys key, int version, String body) {
+    /** A Kafka request whose header has no client id. */
+    public static byte[] request(ApiKeys key, int version, String body) {
         return ByteBuffer.allocate(14 + body.length())
                 .putInt(10 + body.length())
                 .putShort(key.id)

@@ -47,8 +47,8 @@ class NodeCertificatesTest {
             Files.copy(trusted.resolve(Secrets.OPERATORS), foreign.resolve(Secrets.OPERATORS));
 
             Address first = cluster.layout.address(1);
-            try (Tls stranger = Tls.watch(foreign);
-                    Tls member = Tls.watch(trusted)) {
+            try (Tls stranger = Tls.watch(foreign, "127.0.0.1");
+                    Tls member = Tls.watch(trusted, "127.0.0.1")) {
                 for (int port : List.of(first.peerPort(), first.quorumPort())) {
                     assertThat(isAdmitted(member.nodeSockets(), port, GLANCE)).isTrue();
                     assertThat(isAdmitted(stranger.nodeSockets(), port, PATIENCE))

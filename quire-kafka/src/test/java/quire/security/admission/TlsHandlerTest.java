@@ -1,4 +1,4 @@
-package quire.security;
+package quire.security.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +21,7 @@ class TlsHandlerTest {
         SSLEngine server = SSLContext.getDefault().createSSLEngine();
         server.setUseClientMode(false);
         List<Runnable> neverRun = new ArrayList<>();
-        var channel = new EmbeddedChannel(new TlsHandler(server, neverRun::add, false));
+        var channel = new EmbeddedChannel(new TlsHandler(server, neverRun::add, PortKind.CLIENTS, () -> false));
 
         channel.writeInbound(Unpooled.wrappedBuffer(hello.flip()));
         assertThat(neverRun).hasSize(1);

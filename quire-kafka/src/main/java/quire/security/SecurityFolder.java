@@ -1,0 +1,152 @@
+package quire.security;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node uses of its security folder. Certificates that aren't fit are passed over, and the old ones kept. The
+ * operators are always those of the file as it is now. Only one thread may reload; any may ask.
+ */
+public final class SecurityFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(SecurityFolder.class);
+    private static final Duration NOTICE = Duration.ofDays(14);
+    private static final Duration REMINDER = Duration.ofHours(6);
+
+    private final Path path;
+    private final String host;
+    private final InstantSource clock;
+    private volatile CertificateSet certificates;
+    private volatile Operators operators;
+    private volatile String whyPassedOver = "";
+    private List<String> logged = List.of();
+    private Instant loggedAt = Instant.EPOCH;
+
+    /** @throws IOException with a one-line message, unless all of it is fit for use */
+    SecurityFolder(Path path, String host, InstantSource clock) throws IOException {
+        this.path = path;
+        this.host = host;
+        this.clock = clock;
+        certificates = CertificateSet.of(CertificateSet.readFiles(path), Map.of(), host, clock.instant());
+        operators = Operators.read(path.resolve(Secrets.OPERATORS), new byte[0]);
+        if (!operators.flaws().isEmpty()) {
+            throw new IOException(operators.flaws().getFirst());
+        }
+    }
+
+    void reload() {
+        Operators before = operators;
+        operators = Operators.read(path.resolve(Secrets.OPERATORS), before.decoySecret());
+        if (!operators.logins().equals(before.logins())) {
+            audit(path.resolve(Secrets.OPERATORS), "done");
+        }
+        try {
+            reloadCertificates(CertificateSet.readFiles(path));
+            whyPassedOver = "";
+        } catch (IOException | RuntimeException e) {
+            String reason = String.valueOf(e.getMessage());
+            if (!whyPassedOver.equals(reason)) {
+                whyPassedOver = reason;
+                audit(path, "refused: " + reason);
+            }
+        }
+        List<String> warnings = warnings();
+        if (!warnings.equals(logged) || clock.instant().isAfter(loggedAt.plus(REMINDER))) {
+            warnings.forEach(warning -> LOG.warn("In {}, {}", path, warning));
+            logged = warnings;
+            loggedAt = clock.instant();
+        }
+    }
+
+    private void reloadCertificates(Map<String, String> files) throws IOException {
+        try {
+            use(files, path);
+        } catch (IOException unfit) {
+            // Taking an authority out is a revocation, which a bad renewal beside it must not hold up.
+            Map<String, String> authoritiesAlone = new HashMap<>(certificates.files());
+            authoritiesAlone.put(Secrets.AUTHORITIES, files.getOrDefault(Secrets.AUTHORITIES, ""));
+            try {
+                use(authoritiesAlone, path.resolve(Secrets.AUTHORITIES));
+            } catch (IOException alsoUnfit) {
+                unfit.addSuppressed(alsoUnfit);
+            }
+            throw unfit;
+        }
+    }
+
+    private void use(Map<String, String> files, Path changed) throws IOException {
+        if (!files.equals(certificates.files())) {
+            certificates = CertificateSet.of(files, certificates.files(), host, clock.instant());
+            audit(changed, "done");
+        }
+    }
+
+    private static void audit(Path changed, String outcome) {
+        Audit.record("the node", "itself", "reload " + changed, outcome);
+    }
+
+    /** When each certificate in use expires, by its file's name. */
+    public Map<String, Instant> expiries() {
+        return certificates.shown().stream().collect(Collectors.toMap(OwnCertificate::file, OwnCertificate::expiry));
+    }
+
+    /** Why callers that check certificates can't connect; empty if they can. */
+    public List<String> expired() {
+        return certificates.shown().stream()
+                .filter(own -> clock.instant().isAfter(own.expiry()))
+                .map(this::describeExpiry)
+                .toList();
+    }
+
+    /** All that an operator should see to, expiries included. */
+    public List<String> warnings() {
+        List<String> warnings = new ArrayList<>();
+        certificates.shown().stream()
+                .filter(own -> clock.instant().plus(NOTICE).isAfter(own.expiry()))
+                .forEach(own -> warnings.add(describeExpiry(own)));
+        String reason = whyPassedOver;
+        if (!reason.isEmpty()) {
+            warnings.add("the old certificates are still in use, since the new ones can't be: " + reason);
+        }
+        warnings.addAll(operators.flaws());
+        return warnings;
+    }
+
+    /** Whether a certificate that this node shows is for that host. */
+    public boolean names(String otherHost) {
+        return certificates.shown().stream().anyMatch(own -> own.names(otherHost));
+    }
+
+    /** What a Kafka client of this cluster should trust, as PEM. */
+    public String trustedByClients() {
+        Map<String, String> files = certificates.files();
+        return files.getOrDefault(Secrets.AUTHORITIES, "") + "\n" + files.getOrDefault(Secrets.PUBLIC_CHAIN, "");
+    }
+
+    private String describeExpiry(OwnCertificate own) {
+        return "the certificate in %s %s at %s"
+                .formatted(own.file(), clock.instant().isAfter(own.expiry()) ? "expired" : "expires", own.expiry());
+    }
+
+    SSLContext forNodes() {
+        return certificates.forNodes().contextAt(clock.instant());
+    }
+
+    SSLContext forClients() {
+        return certificates.forClients().contextAt(clock.instant());
+    }
+
+    Operators operators() {
+        return operators;
+    }
+}

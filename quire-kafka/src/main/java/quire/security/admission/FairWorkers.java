@@ -1,0 +1,89 @@
+package quire.security.admission;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads that do one port's handshakes and password checks. Reputations take turns, and within each, origins do.
+ * Logins that are under way have turns of their own, so that they don't queue behind a crowd of beginners.
+ */
+final class FairWorkers implements AutoCloseable {
+    private record Line(Origin.Reputation reputation, boolean underWay) {}
+
+    private final SequencedMap<Line, SequencedMap<Origin, SequencedSet<Runnable>>> lines = new LinkedHashMap<>();
+    private final String name;
+    private int unstartedThreads;
+    private boolean closed;
+
+    FairWorkers(String name, int threads) {
+        this.name = name;
+        this.unstartedThreads = threads;
+    }
+
+    /** Cancelling the result takes the work out of the queue, which is thus no longer than there are connections. */
+    <T> CompletableFuture<T> submit(Origin origin, boolean underWay, Supplier<T> work) {
+        var line = new Line(origin.reputation(), underWay);
+        var result = new CompletableFuture<T>();
+        Runnable task = () -> result.completeAsync(work, Runnable::run);
+        add(line, origin, task);
+        result.whenComplete((_, _) -> remove(line, origin, task));
+        return result;
+    }
+
+    private synchronized void add(Line line, Origin origin, Runnable task) {
+        lines.computeIfAbsent(line, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(origin, _ -> new LinkedHashSet<>())
+                .add(task);
+        if (unstartedThreads > 0) {
+            Thread.ofPlatform().name(name + "-" + --unstartedThreads).daemon().start(this::work);
+        }
+        notifyAll();
+    }
+
+    private synchronized void remove(Line line, Origin origin, Runnable task) {
+        lines.computeIfPresent(line, (_, origins) -> {
+            origins.computeIfPresent(origin, (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
+            return origins.isEmpty() ? null : origins;
+        });
+    }
+
+    private void work() {
+        try {
+            for (Runnable task; (task = next()) != null; ) {
+                task.run();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized @Nullable Runnable next() throws InterruptedException {
+        while (lines.isEmpty() && !closed) {
+            wait();
+        }
+        if (closed) {
+            return null;
+        }
+        var line = lines.pollFirstEntry();
+        var origin = line.getValue().pollFirstEntry();
+        Runnable task = origin.getValue().removeFirst();
+        if (!origin.getValue().isEmpty()) {
+            line.getValue().putLast(origin.getKey(), origin.getValue());
+        }
+        if (!line.getValue().isEmpty()) {
+            lines.putLast(line.getKey(), line.getValue());
+        }
+        return task;
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        notifyAll();
+    }
+}

@@ -1,0 +1,145 @@
+package quire.security.admission;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quire.pacing.Transport;
+import quire.security.Tls;
+
+/**
+ * A listening socket whose callers are {@link Stranger}s until its protocol says otherwise.
+ *
+ * <p>With TLS, a connection begins on an event loop that serves nobody else. It waits there for its hello in one set of
+ * {@link Places}, and for the rest of its login in another, so that a flood of silent connections, which is cheap, can't
+ * displace those that have spoken. It reaches the protocol's own loops only once its handshake is over, and so no
+ * faster than the port's {@link FairWorkers} can do handshakes.
+ */
+public final class GuardedPort implements AutoCloseable {
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final int CLOSE_MILLIS = 200;
+
+    /** The protocol behind a port. */
+    public interface Service {
+        /** Adds its handlers, on the loop that keeps the connection. They may not hear that it became active. */
+        void serve(SocketChannel channel);
+
+        /** False to turn newcomers away before any work is done for them. Any thread may ask. */
+        default boolean isOpen() {
+            return true;
+        }
+    }
+
+    private final PortKind kind;
+    private final @Nullable Tls tls;
+    private final EventLoopGroup serving;
+    private final EventLoopGroup accepting;
+    private final Service service;
+    private final Reputations reputations = new Reputations();
+    private final Places<Stranger> silent;
+    private final Places<Stranger> loggingIn;
+    private final FairWorkers workers;
+    private final Channel listener;
+
+    /**
+     * Blocks, so not for the serving loops' own threads.
+     *
+     * @param tls null to speak in the clear
+     * @param serving must be of the kind that {@link Transport#BEST} gives
+     * @throws IOException with the reason alone, if the port can't be had
+     */
+    public GuardedPort(
+            PortKind kind, InetSocketAddress address, @Nullable Tls tls, EventLoopGroup serving, Service service)
+            throws IOException {
+        this.kind = kind;
+        this.tls = tls;
+        this.serving = serving;
+        this.service = service;
+        String name = kind.name().toLowerCase(Locale.ROOT);
+        silent = new Places<>(kind.places());
+        loggingIn = new Places<>(kind.places());
+        workers = new FairWorkers("logins-" + name, kind.workerThreads());
+        accepting = tls == null ? serving : newLoop("accept-" + name);
+        ChannelFuture bound = new ServerBootstrap()
+                .group(accepting)
+                .channel(Transport.BEST.listening())
+                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        listener = bound.channel();
+        if (!bound.isSuccess()) {
+            close();
+            throw new IOException(
+                    Objects.requireNonNullElse(bound.cause().getMessage(), "no such address"), bound.cause());
+        }
+    }
+
+    /** One thread that a port can be served on. */
+    public static EventLoopGroup newLoop(String threadName) {
+        return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), Transport.BEST.io());
+    }
+
+    public int number() {
+        return ((InetSocketAddress) listener.localAddress()).getPort();
+    }
+
+    private void accept(SocketChannel channel) {
+        if (!service.isOpen() || channel.remoteAddress() == null) {
+            channel.close();
+            return;
+        }
+        var stranger = new Stranger(channel, reputations, workers);
+        Tls secure = tls;
+        if (secure == null) {
+            stranger.moveTo(loggingIn);
+            service.serve(channel);
+        } else {
+            channel.config().setRecvByteBufAllocator(new ReplaceableReadSizes());
+            channel.pipeline().addLast(new ClientHelloReader(() -> shakeHands(channel, stranger, secure)));
+            stranger.moveTo(silent);
+        }
+    }
+
+    private void shakeHands(SocketChannel channel, Stranger stranger, Tls secure) {
+        stranger.moveTo(loggingIn);
+        TlsHandler handler = TlsHandler.accepting(kind.newEngine(secure), kind, stranger);
+        var handover = new Handover();
+        channel.pipeline().addLast(handler, handover);
+        handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                handover.begin(channel, serving, service);
+            }
+        });
+    }
+
+    /** Connections that have reached the serving loops stay open. Blocks briefly. */
+    @Override
+    public void close() {
+        if (listener.isRegistered()) {
+            listener.close().awaitUninterruptibly(CLOSE_MILLIS);
+        }
+        workers.close();
+        if (accepting != serving) {
+            accepting.shutdownGracefully(0, CLOSE_MILLIS, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_MILLIS);
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package quire.security.admission;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.function.Function;
+import javax.net.ssl.SSLEngine;
+import quire.security.Tls;
+
+/** What differs between a node's four ports while a caller is unknown. */
+public enum PortKind {
+    CLIENTS(Tls::engineForClients),
+    PEERS(Tls::engineForNodes),
+    QUORUM(Tls::engineForNodes),
+    HTTP(Tls::engineForOperators);
+
+    private static final int MOST_PLACES = 1024;
+    private static final int LEAST_PLACES = 64;
+
+    /** A port has four sets of places, so the client port's take an eighth of the limit, and all ports' under a quarter. */
+    private static final int DESCRIPTORS_PER_PLACE = 32;
+
+    private static final int HEAP_BYTES_PER_PLACE = 512 << 10;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Method references have no state.
+    private final Function<Tls, SSLEngine> engines;
+
+    PortKind(Function<Tls, SSLEngine> engines) {
+        this.engines = engines;
+    }
+
+    SSLEngine newEngine(Tls tls) {
+        return engines.apply(tls);
+    }
+
+    boolean isBetweenNodes() {
+        return this == PEERS || this == QUORUM;
+    }
+
+    int places() {
+        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        long affordable = Math.min(
+                descriptors / DESCRIPTORS_PER_PLACE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PLACE);
+        return Math.clamp(affordable, LEAST_PLACES, MOST_PLACES) / (this == CLIENTS ? 1 : 4);
+    }
+
+    int workerThreads() {
+        return this == CLIENTS ? Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4) : 1;
+    }
+
+    /** The handshake's included. An HTTP request's body comes before its password has been checked. */
+    int strangersBytes() {
+        return (this == HTTP ? 96 : 64) << 10;
+    }
+}

@@ -1,0 +1,102 @@
+package quire.security.admission;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.AttributeKey;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An accepted connection, until its port's protocol has {@linkplain #recognise recognised} the caller. Until then it
+ * holds a place that it may lose, and has a deadline.
+ */
+public final class Stranger {
+    private static final AttributeKey<Stranger> KEY = AttributeKey.valueOf(Stranger.class.getName());
+    private static final int SECONDS_TO_LOG_IN = 10;
+
+    private final Channel channel;
+    private final Origin origin;
+    private final Reputations reputations;
+    private final FairWorkers workers;
+    private final Future<?> deadline;
+    private @Nullable Places<Stranger> places;
+    private @Nullable Future<?> lastWork;
+    private boolean recognised;
+
+    Stranger(SocketChannel channel, Reputations reputations, FairWorkers workers) {
+        this.channel = channel;
+        this.reputations = reputations;
+        this.workers = workers;
+        origin = reputations.of(channel.remoteAddress().getAddress());
+        deadline = channel.eventLoop().schedule(this::expel, SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
+        channel.attr(KEY).set(this);
+        channel.closeFuture().addListener(_ -> closed());
+    }
+
+    /** For a connection that a {@link GuardedPort} accepted. */
+    public static Stranger on(Channel channel) {
+        return Objects.requireNonNull(channel.attr(KEY).get());
+    }
+
+    /** The caller has proved who it is. From now on it is for the protocol to bound what it takes. */
+    public void recognise() {
+        if (!recognised) {
+            recognised = true;
+            deadline.cancel(false);
+            leave();
+            reputations.record(origin, true);
+        }
+    }
+
+    /** Does slow work off the event loop, when it is this caller's turn. It fails if the connection closes first. */
+    public <T> CompletableFuture<T> work(Supplier<T> work) {
+        CompletableFuture<T> result = workers.submit(origin, lastWork != null, work);
+        lastWork = result;
+        if (!channel.isOpen()) {
+            result.cancel(false);
+        }
+        return result;
+    }
+
+    boolean isRecognised() {
+        return recognised;
+    }
+
+    void moveTo(Places<Stranger> next) {
+        leave();
+        places = next;
+        Stranger displaced = next.enter(this, origin);
+        if (displaced != null) {
+            displaced.expel();
+        }
+    }
+
+    /** From the head of the pipeline, so that it doesn't wait to say goodbye in TLS. */
+    private void expel() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        (first == null ? channel : first).close();
+    }
+
+    private void leave() {
+        if (places != null) {
+            places.leave(this);
+            places = null;
+        }
+    }
+
+    private void closed() {
+        if (!recognised) {
+            deadline.cancel(false);
+            leave();
+            reputations.record(origin, false);
+        }
+        if (lastWork != null) {
+            lastWork.cancel(false);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+package quire.security.admission;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslHandler;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.security.Audit;
+import quire.security.Tls;
+
+/** Netty's TLS, kept within a {@link RecordBudget}, and made to hold little for a stranger and to say little about one. */
+public final class TlsHandler extends SslHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(TlsHandler.class);
+    private static final int CLOSE_NOTIFY_MILLIS = 100;
+    private static final int HANDSHAKE_BYTES = 32 << 10;
+
+    private final boolean betweenNodes;
+    private final BooleanSupplier isKnown;
+    private final RecordBudget budget;
+    private int dataBytes;
+    private boolean failed;
+
+    TlsHandler(SSLEngine engine, Executor work, PortKind kind, BooleanSupplier isKnown) {
+        super(engine, task -> work.execute(() -> runLimited(task)));
+        this.betweenNodes = kind.isBetweenNodes();
+        this.isKnown = isKnown;
+        budget = new RecordBudget(kind.strangersBytes(), System::nanoTime);
+        setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_MILLIS);
+    }
+
+    static TlsHandler accepting(SSLEngine engine, PortKind kind, Stranger stranger) {
+        Executor inTurn = task -> stranger.work(() -> {
+            task.run();
+            return task;
+        });
+        var handler = new TlsHandler(engine, inTurn, kind, stranger::isRecognised);
+        handler.setHandshakeTimeoutMillis(0); // The stranger has a deadline already.
+        return handler;
+    }
+
+    /** For a connection that this node makes to another's peer port. */
+    public static SslHandler dialling(Tls tls, String host, int port) {
+        return new TlsHandler(tls.engineForDialling(host, port), tls.diallingWork(), PortKind.PEERS, () -> true);
+    }
+
+    private static void runLimited(Runnable handshakeStep) {
+        KeyDerivationLimit.impose(KeyDerivationLimit.FOR_A_HANDSHAKE_STEP);
+        try {
+            handshakeStep.run();
+        } finally {
+            KeyDerivationLimit.lift();
+        }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) throws Exception {
+        var valve = new Valve();
+        context.pipeline().addBefore(context.name(), null, valve);
+        context.pipeline().addAfter(context.name(), null, new DataMeter());
+        handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                valve.open(context);
+            }
+        });
+        super.handlerAdded(context);
+    }
+
+    /** Netty calls this for each whole record, and once more for a part of one. */
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) throws SSLException {
+        if (failed) {
+            in.skipBytes(in.readableBytes());
+            return;
+        }
+        boolean established = handshakeFuture().isDone();
+        int before = in.readableBytes();
+        dataBytes = 0;
+        failed = true;
+        KeyDerivationLimit.impose(
+                established ? KeyDerivationLimit.FOR_A_RECORD : KeyDerivationLimit.FOR_A_HANDSHAKE_STEP);
+        try {
+            super.decode(context, in, out);
+        } finally {
+            KeyDerivationLimit.lift();
+        }
+        int recordBytes = before - in.readableBytes();
+        if (!isKnown.getAsBoolean()) {
+            budget.chargeStranger(recordBytes);
+        }
+        if (established && recordBytes > 0) {
+            budget.chargeRecord(dataBytes);
+        }
+        failed = false;
+    }
+
+    /** Links count on a close to take effect at once, and their frames already show truncation. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) throws Exception {
+        if (betweenNodes) {
+            context.close(promise);
+        } else {
+            super.close(context, promise);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
+        Throwable root = Objects.requireNonNullElse(cause.getCause(), cause);
+        boolean handshake = root instanceof SSLHandshakeException;
+        String reason =
+                handshake ? String.valueOf(root.getMessage()) : root.getClass().getSimpleName();
+        if (betweenNodes && handshake) {
+            Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", reason);
+        } else {
+            LOG.debug("TLS with {} failed: {}", context.channel().remoteAddress(), reason);
+        }
+        context.close();
+    }
+
+    private final class DataMeter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            dataBytes += ((ByteBuf) message).readableBytes();
+            KeyDerivationLimit.lift(); // What the protocol does with the data is no part of this record's cost.
+            context.fireChannelRead(message);
+        }
+    }
+
+    /** While a handshake waits for its thread, Netty goes on reading and keeps all that comes. This stops it. */
+    private static final class Valve extends ChannelDuplexHandler {
+        private long bytes;
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            bytes += ((ByteBuf) message).readableBytes();
+            if (isShut()) {
+                context.channel().config().setAutoRead(false);
+            }
+            context.fireChannelRead(message);
+        }
+
+        @Override
+        public void read(ChannelHandlerContext context) {
+            if (!isShut()) {
+                context.read();
+            }
+        }
+
+        void open(ChannelHandlerContext context) {
+            context.pipeline().remove(this);
+            if (isShut()) {
+                context.channel().config().setAutoRead(true);
+            }
+        }
+
+        private boolean isShut() {
+            return bytes > HANDSHAKE_BYTES;
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package quire.security.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.security.admission.Origin.Reputation.HAS_ONLY_FAILED;
+import static quire.security.admission.Origin.Reputation.UNKNOWN;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class FairWorkersTest {
+    private final FairWorkers workers = new FairWorkers("test", 1);
+    private final List<String> done = new CopyOnWriteArrayList<>();
+    private final List<CompletableFuture<?>> all = new ArrayList<>();
+
+    private void submit(String name, Origin origin, boolean underWay) {
+        all.add(workers.submit(origin, underWay, () -> done.add(name)));
+    }
+
+    @Test
+    void neitherManyTasksNorManyAddressesMakeOthersWaitLongAndCancelledWorkIsNotDone() {
+        var go = new CompletableFuture<Boolean>();
+        all.add(workers.submit(new Origin(UNKNOWN, 0), false, go::join));
+        for (int i = 0; i < 500; i++) {
+            submit("many addresses", new Origin(HAS_ONLY_FAILED, 1000 + i), false);
+            submit("crowd", new Origin(UNKNOWN, 1), false);
+        }
+        workers.submit(new Origin(UNKNOWN, 3), false, () -> done.add("gone")).cancel(false);
+        submit("newcomer", new Origin(UNKNOWN, 2), false);
+        submit("crowd's password", new Origin(UNKNOWN, 1), true);
+
+        go.complete(true);
+        all.forEach(CompletableFuture::join);
+        workers.close();
+
+        assertThat(done.subList(0, 6)).contains("newcomer", "crowd's password");
+        assertThat(done).hasSize(1002).doesNotContain("gone");
+    }
+}
