@@ -3,7 +3,7 @@
   <conversionRule conversionWord="safeMessage" class="quire.cli.SafeLogMessage"/>
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
-    <filter class="quire.cli.PassingShardErrors"/>
+    <filter class="quire.cli.CoordinatorErrorLimit"/>
     <encoder>
       <pattern>%d{yyyy-MM-dd HH:mm:ss.SSS} %-5level %safeMessage%n</pattern>
     </encoder>

@@ -181,7 +181,7 @@ final class TenantCommand {
                 arity = "1..*",
                 paramLabel = "QUOTA=LIMIT",
                 description =
-                        "bytes-in, bytes-out and requests (each a second), partitions, groups, connections, stored-bytes, retention-ms.")
+                        "bytes-in, bytes-out and requests (each a second), partitions, groups, group-members, group-bytes, connections, stored-bytes, retention-ms.")
         Map<String, String> limits = new LinkedHashMap<>();
 
         @Override

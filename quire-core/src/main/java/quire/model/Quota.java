@@ -21,7 +21,11 @@ public enum Quota {
     /** Counting each message once, however many replicas it has. */
     STORED_BYTES(100L << 30),
     /** How long any of its topics may keep a message, whatever the topic's own setting. */
-    RETENTION_MS(Long.MAX_VALUE);
+    RETENTION_MS(Long.MAX_VALUE),
+    /** Of memory, for the groups' offsets, members and assignments. */
+    GROUP_BYTES(32L << 20),
+    /** In all the groups together, with those that are still joining. */
+    GROUP_MEMBERS(2000);
 
     public static final long UNLIMITED = Long.MAX_VALUE;
 

@@ -1,63 +1,59 @@
 package quire.groups;
 
-import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.metadata.RemoveTopicRecord;
-import org.apache.kafka.common.metadata.TopicRecord;
-import org.apache.kafka.coordinator.group.GroupCoordinator;
-import org.apache.kafka.image.MetadataDelta;
-import org.apache.kafka.image.MetadataImage;
-import org.apache.kafka.image.MetadataProvenance;
-import org.apache.kafka.image.TopicImage;
-import org.apache.kafka.image.TopicsImage;
-import org.apache.kafka.metadata.LeaderRecoveryState;
-import org.apache.kafka.metadata.PartitionRegistration;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataDelta;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorMetadataImage.TopicMetadata;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Catalog;
 import quire.model.Topic;
 
-/**
- * Shows the catalog to the library as the KRaft image that it expects. The image holds names, ids and partition counts
- * but no leaders, so a failover doesn't touch it, and a topic's change costs the same however many partitions exist.
- *
- * <p>It has its own thread, because the library blocks it until a deleted topic's offsets are deleted too.
- */
-final class CatalogFeed implements AutoCloseable {
-    private final Catalog catalog;
-    private final GroupCoordinator library;
-    private final Worker worker = new Worker("quire-groups-catalog");
-    private final Queue<String> changedNames = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean scheduled = new AtomicBoolean();
-    private MetadataImage image = MetadataImage.EMPTY;
-    /** The library resolves patterns again when this rises, and stores it, so it must mean the same on every node. */
-    private long newestTopicNumber;
-
-    CatalogFeed(Catalog catalog, GroupCoordinator library) {
-        this.catalog = catalog;
-        this.library = library;
+/** Keeps the library's {@link TopicsSnapshot} up to date, on the worker. */
+final class CatalogFeed {
+    /** @param image the one from before the changes */
+    private record Delta(Set<Uuid> createdTopicIds, Set<Uuid> deletedTopicIds, CoordinatorMetadataImage image)
+            implements CoordinatorMetadataDelta {
+        /** A topic that has grown counts as created too, which at worst has patterns matched once more. */
+        @Override
+        public Set<Uuid> changedTopicIds() {
+            return createdTopicIds;
+        }
     }
 
-    /** To be called once {@link #changed} is, so that nothing falls in between. */
+    private final Catalog catalog;
+    private final Library library;
+    private final Worker worker;
+    private final Consumer<List<DeletedTopic>> onDeletion;
+    private final Queue<String> changedNames = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean scheduled = new AtomicBoolean();
+    private TopicsSnapshot topics = TopicsSnapshot.empty(0);
+
+    CatalogFeed(Catalog catalog, Library library, Worker worker, Consumer<List<DeletedTopic>> onDeletion) {
+        this.catalog = catalog;
+        this.library = library;
+        this.worker = worker;
+        this.onDeletion = onDeletion;
+    }
+
+    /** To be called on the worker, once {@link #changed} is being called, so that nothing falls in between. */
     void start() {
-        worker.run(() -> {
-            newestTopicNumber = catalog.nextTopicNumber() - 1;
-            TopicsImage topics = image.topics();
-            for (Topic topic : catalog.topics()) {
-                // What has been published since the listener was set is kept: its next change must be seen as one.
-                topics = topics.getTopic(topic.name()) == null ? topics.including(imageOf(topic)) : topics;
-            }
-            publish(new MetadataDelta.Builder().setImage(image).build(), topics);
-        });
+        topics = TopicsSnapshot.empty(catalog.nextTopicNumber() - 1);
+        for (Topic topic : catalog.topics()) {
+            // Of two topics that bore one name while this ran, either will do, since the change is on its way.
+            topics = topics.topicMetadata(topic.name()).isEmpty() ? topics.with(topic) : topics;
+        }
+        library.runtime().onMetadataUpdate(CoordinatorMetadataDelta.EMPTY, topics);
     }
 
     /** Quick, and safe on any thread. */
@@ -79,91 +75,24 @@ final class CatalogFeed implements AutoCloseable {
         for (String name = changedNames.poll(); name != null; name = changedNames.poll()) {
             names.add(name);
         }
-        MetadataDelta delta = new MetadataDelta.Builder().setImage(image).build();
-        TopicsImage topics = image.topics();
+        var delta = new Delta(new HashSet<>(), new HashSet<>(), topics);
+        List<DeletedTopic> deleted = new ArrayList<>();
         for (String name : names) {
-            topics = update(topics, topics.getTopic(name), catalog.topic(name), delta);
+            TopicMetadata known = topics.topicMetadata(name).orElse(null);
+            Topic now = catalog.topic(name);
+            if (known != null && (now == null || !known.id().equals(TopicIds.of(now)))) {
+                delta.deletedTopicIds.add(known.id());
+                deleted.add(new DeletedTopic(known.id(), name));
+                topics = topics.without(known);
+            }
+            if (now != null) {
+                delta.createdTopicIds.add(TopicIds.of(now));
+                topics = topics.with(now);
+            }
         }
-        if (delta.topicsDelta() != null) {
-            publish(delta, topics);
-        }
-    }
-
-    private TopicsImage update(
-            TopicsImage topics, @Nullable TopicImage known, @Nullable Topic now, MetadataDelta delta) {
-        TopicsImage updated = topics;
-        if (known != null && (now == null || !known.id().equals(TopicIds.of(now)))) {
-            delta.getOrCreateTopicsDelta().replay(new RemoveTopicRecord().setTopicId(known.id()));
-            updated = new TopicsImage(
-                    topics.topicsById().removed(known.id()),
-                    topics.topicsByName().removed(known.name()));
-        }
-        if (now != null) {
-            delta.getOrCreateTopicsDelta()
-                    .replay(new TopicRecord().setTopicId(TopicIds.of(now)).setName(now.name()));
-            updated = updated.including(imageOf(now));
-            newestTopicNumber = Math.max(newestTopicNumber, now.number());
-        }
-        return updated;
-    }
-
-    private void publish(MetadataDelta delta, TopicsImage topics) {
-        image = new MetadataImage(
-                new MetadataProvenance(newestTopicNumber, 0, 0, true),
-                image.features(),
-                image.cluster(),
-                topics,
-                image.configs(),
-                image.clientQuotas(),
-                image.producerIds(),
-                image.acls(),
-                image.scram(),
-                image.delegationTokens());
-        library.onMetadataUpdate(delta, image);
-    }
-
-    private static TopicImage imageOf(Topic topic) {
-        return new TopicImage(topic.name(), TopicIds.of(topic), new Partitions(topic.partitionCount()));
-    }
-
-    @Override
-    public void close() {
-        worker.close();
-    }
-
-    /** Stands for a topic's partitions without holding them. The library asks only for their number and racks. */
-    private static final class Partitions extends AbstractMap<Integer, PartitionRegistration> {
-        private static final PartitionRegistration NOWHERE = new PartitionRegistration.Builder()
-                .setReplicas(new int[0])
-                .setDirectories(new Uuid[0])
-                .setIsr(new int[0])
-                .setLeader(-1)
-                .setLeaderRecoveryState(LeaderRecoveryState.RECOVERED)
-                .setLeaderEpoch(0)
-                .setPartitionEpoch(0)
-                .build();
-
-        private final int count;
-
-        Partitions(int count) {
-            this.count = count;
-        }
-
-        @Override
-        public int size() {
-            return count;
-        }
-
-        @Override
-        public PartitionRegistration get(Object index) {
-            return NOWHERE;
-        }
-
-        @Override
-        public Set<Entry<Integer, PartitionRegistration>> entrySet() {
-            return IntStream.range(0, count)
-                    .mapToObj(index -> Map.entry(index, NOWHERE))
-                    .collect(Collectors.toSet());
+        if (!names.isEmpty()) {
+            library.runtime().onMetadataUpdate(delta, topics);
+            onDeletion.accept(deleted);
         }
     }
 }

@@ -1,21 +1,25 @@
 package quire.groups;
 
+import static quire.groups.Futures.refuse;
+
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.Standing;
+import quire.groups.limits.GroupMemory;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
 import quire.model.Topic;
@@ -24,7 +28,7 @@ import quire.model.Topic;
  * The way in to the library for requests. The library believes that it coordinates a shard until it is told otherwise,
  * so an answer that a deposed node could get wrong is held back until the journal's followers confirm this node.
  *
- * <p>Commits never wait here on their way in, because that could reorder those of one connection.
+ * <p>Commits wait only in their tenant's one queue on their way in, so those of one connection keep their order.
  */
 final class Coordinator implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
@@ -32,11 +36,13 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     private static final Duration LOAD_POLL = Duration.ofMillis(25);
 
     private final Broker broker;
+    private final GroupMemory memory;
     private final Duration expiryCheckInterval;
     private final Worker worker = new Worker("quire-groups");
     private volatile @Nullable Shards shards;
 
-    Coordinator(Broker broker, Duration expiryCheckInterval) {
+    Coordinator(Broker broker, GroupMemory memory, Duration expiryCheckInterval) {
+        this.memory = memory;
         this.broker = broker;
         this.expiryCheckInterval = expiryCheckInterval;
     }
@@ -59,14 +65,13 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     private void embedLibrary() {
         Topic topic = shardTopic();
         if (shards == null && topic != null) {
-            shards = Shards.start(broker, topic, worker, expiryCheckInterval);
+            shards = Shards.start(broker, topic, worker, memory, expiryCheckInterval);
             LOG.info("Ready to coordinate consumer groups");
         }
     }
 
     /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */
-    <T> CompletableFuture<T> ask(
-            Caller caller, String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+    <T> CompletableFuture<T> ask(Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
         return ask(caller, groupId, question, _ -> false);
     }
 
@@ -75,15 +80,12 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
      * are told to come back do so slowly, and kafkajs restarts its consumer.
      */
     <T> CompletableFuture<T> askOnceLoaded(
-            Caller caller, String groupId, Function<GroupCoordinator, CompletableFuture<T>> question) {
+            Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
         return askUntil(System.nanoTime() + LOAD_PATIENCE.toNanos(), caller, groupId, question);
     }
 
     private <T> CompletableFuture<T> askUntil(
-            long deadlineNanos,
-            Caller caller,
-            String groupId,
-            Function<GroupCoordinator, CompletableFuture<T>> question) {
+            long deadlineNanos, Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
         CompletableFuture<T> answer = ask(caller, groupId, question);
         boolean loading = answer.isCompletedExceptionally()
                 && answer.exceptionNow() instanceof CoordinatorLoadInProgressException;
@@ -98,7 +100,7 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     <T> CompletableFuture<T> ask(
             Caller caller,
             String groupId,
-            Function<GroupCoordinator, CompletableFuture<T>> question,
+            Function<GroupTurn, CompletableFuture<T>> question,
             Predicate<T> safeWhenStale) {
         Topic topic = shardTopic();
         if (topic == null) {
@@ -106,19 +108,17 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
         }
         int shard = Shards.shardOf(groupId, topic);
         Shards running = shards;
-        ShardLog log = running == null ? null : running.serving(shard);
-        if (running == null || log == null) {
+        HostedShard hosted = running == null ? null : running.serving(shard);
+        if (hosted == null) {
             return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
         }
-        Optional<CompletableFuture<T>> asked =
-                log.tenants().admit(caller, groupId, () -> question.apply(running.library()));
-        if (asked.isEmpty()) {
-            return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-        }
-        return asked.get()
-                .thenCompose(answer -> safeWhenStale.test(answer)
-                        ? CompletableFuture.completedFuture(answer)
-                        : confirm(List.of(log), Errors.NOT_COORDINATOR).thenApply(_ -> answer));
+        CompletableFuture<T> asked = hosted.ask(caller, groupId, question);
+        return asked.handle((answer, failure) -> failure == null
+                        ? safeWhenStale.test(answer)
+                        : Errors.maybeUnwrapException(failure) instanceof RetriableException)
+                .thenCompose(safe -> safe
+                        ? asked
+                        : confirm(List.of(hosted), Errors.NOT_COORDINATOR).thenCompose(_ -> asked));
     }
 
     /**
@@ -131,30 +131,29 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
                 && journal.isOutOfSpace();
     }
 
-    /** Asks about all of this node's shards. It fails rather than leave out one that is changing hands. */
-    <T> CompletableFuture<T> askAll(Function<GroupCoordinator, CompletableFuture<T>> question, T withoutShards) {
+    /** The caller's groups in each of this node's shards. It fails rather than leave out one that is changing hands. */
+    CompletableFuture<List<List<ListedGroup>>> list(Caller caller, ListGroupsRequestData request) {
         Topic topic = shardTopic();
         Shards running = shards;
-        var logs = new ArrayList<ShardLog>();
+        var all = new ArrayList<HostedShard>();
         for (int shard = 0; topic != null && shard < topic.partitionCount(); shard++) {
-            ShardLog log = running == null ? null : running.serving(shard);
-            if (log == null ? isAssignedHere(topic, shard) : log.tenants().reloadIfAnyIsDeleted()) {
+            HostedShard hosted = running == null ? null : running.serving(shard);
+            if (hosted == null ? isAssignedHere(topic, shard) : hosted.tenants.reloadIfAnyIsDeleted()) {
                 return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
             }
-            if (log != null) {
-                logs.add(log);
+            if (hosted != null) {
+                all.add(hosted);
             }
         }
-        if (running == null || logs.isEmpty()) {
-            return CompletableFuture.completedFuture(withoutShards);
-        }
-        return question.apply(running.library())
-                .thenCompose(answer ->
-                        confirm(logs, Errors.COORDINATOR_NOT_AVAILABLE).thenApply(_ -> answer));
+        return Futures.all(
+                        all.stream().map(shard -> shard.list(caller, request)).toList())
+                .exceptionallyCompose(_ -> refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
+                .thenCompose(
+                        listed -> confirm(all, Errors.COORDINATOR_NOT_AVAILABLE).thenApply(_ -> listed));
     }
 
-    private static CompletableFuture<?> confirm(List<ShardLog> logs, Errors otherwise) {
-        return Futures.all(logs.stream().map(ShardLog::confirm).toList())
+    private static CompletableFuture<?> confirm(List<HostedShard> shards, Errors otherwise) {
+        return Futures.all(shards.stream().map(shard -> shard.log.confirm()).toList())
                 .thenCompose(confirmed ->
                         confirmed.contains(false) ? refuse(otherwise) : CompletableFuture.completedFuture(true));
     }
@@ -169,10 +168,6 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
 
     private @Nullable Topic shardTopic() {
         return broker.cluster().catalog().topic(InternalTopics.GROUPS);
-    }
-
-    private static <T> CompletableFuture<T> refuse(Errors error) {
-        return CompletableFuture.failedFuture(error.exception());
     }
 
     @Override

@@ -5,6 +5,7 @@ import static quire.groups.Library.caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -17,9 +18,11 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.Message;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.DescribeGroupsResponse;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import quire.groups.limits.ReplyBudget;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
 
@@ -49,13 +52,17 @@ final class GroupAdminApis {
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
         return coverage.confirm(context.executor())
-                .thenCompose(_ -> coordinator.askAll(
-                        library -> library.listGroups(caller(context), request), new ListGroupsResponseData()));
+                .thenCompose(_ -> coordinator.list(context.caller(), request))
+                .thenApplyAsync(
+                        byShard -> new ListGroupsResponseData()
+                                .setGroups(
+                                        byShard.stream().flatMap(List::stream).toList()),
+                        context.executor());
     }
 
     private CompletableFuture<DescribeGroupsResponseData> describe(
             RequestContext context, DescribeGroupsRequestData request) {
-        return askEach(
+        return describeEach(
                         context,
                         request.groups(),
                         (library, ids) -> library.describeGroups(caller(context), ids),
@@ -65,7 +72,7 @@ final class GroupAdminApis {
 
     private CompletableFuture<ConsumerGroupDescribeResponseData> describeConsumers(
             RequestContext context, ConsumerGroupDescribeRequestData request) {
-        return askEach(
+        return describeEach(
                         context,
                         request.groupIds(),
                         (library, ids) -> library.consumerGroupDescribe(caller(context), ids),
@@ -75,34 +82,56 @@ final class GroupAdminApis {
                 .thenApply(groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
     }
 
+    private <T extends Message> CompletableFuture<List<T>> describeEach(
+            RequestContext context,
+            List<String> groupIds,
+            BiFunction<GroupCoordinator, List<String>, CompletableFuture<List<T>>> question,
+            BiFunction<String, Errors, T> refusal) {
+        ReplyBudget budget = new ReplyBudget();
+        return askEach(
+                context,
+                groupIds,
+                turn -> {
+                    budget.requireRoom();
+                    return question.apply(turn.library(), List.of(turn.groupId()))
+                            .thenApply(answers -> {
+                                budget.spend(
+                                        answers.getFirst().size(new ObjectSerializationCache(), context.version()));
+                                return answers.getFirst();
+                            });
+                },
+                refusal);
+    }
+
     private CompletableFuture<DeleteGroupsResponseData> delete(
             RequestContext context, DeleteGroupsRequestData request) {
-        return this.<DeletableGroupResult>askEach(
+        BiFunction<String, Errors, DeletableGroupResult> result =
+                (id, error) -> new DeletableGroupResult().setGroupId(id).setErrorCode(error.code());
+        return askEach(
                         context,
                         request.groupsNames(),
-                        (library, ids) -> library.deleteGroups(caller(context), ids, BufferSupplier.NO_CACHING),
-                        (id, error) -> new DeletableGroupResult().setGroupId(id).setErrorCode(error.code()))
-                .thenApply(results -> new DeleteGroupsResponseData()
-                        .setResults(new DeletableGroupResultCollection(results.stream()
-                                .map(DeletableGroupResult::duplicate)
-                                .iterator())));
+                        turn -> turn.delete(context).thenApply(error -> result.apply(turn.groupId(), error)),
+                        result)
+                .thenApply(results -> new DeleteGroupsResponseData().setResults(collect(results)));
+    }
+
+    private static DeletableGroupResultCollection collect(List<DeletableGroupResult> results) {
+        var collection = new DeletableGroupResultCollection(results.size());
+        results.forEach(collection::add);
+        return collection;
     }
 
     /** One at a time, so that a shard that has moved fails only its own groups. */
     private <T> CompletableFuture<List<T>> askEach(
             RequestContext context,
             List<String> groupIds,
-            BiFunction<GroupCoordinator, List<String>, CompletableFuture<? extends Iterable<T>>> question,
+            Function<GroupTurn, CompletableFuture<T>> question,
             BiFunction<String, Errors, T> refusal) {
-        return Futures.all(groupIds.stream()
-                .distinct()
-                .map(id -> coordinator
-                        .<T>ask(
-                                context.caller(),
-                                id,
-                                library -> question.apply(library, List.of(id))
-                                        .thenApply(answers -> answers.iterator().next()))
-                        .exceptionally(failure -> refusal.apply(id, Errors.forException(failure))))
-                .toList());
+        return Futures.each(
+                context,
+                groupIds.stream().distinct().toList(),
+                id -> coordinator
+                        .ask(context.caller(), id, question)
+                        .exceptionally(failure -> refusal.apply(id, Errors.forException(failure))));
     }
 }

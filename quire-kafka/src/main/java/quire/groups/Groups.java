@@ -4,18 +4,23 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import quire.broker.Broker;
+import quire.groups.limits.GroupMemory;
+import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
 import quire.kafka.cluster.Directory;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
     static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMinutes(10);
+    static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 10 * 3;
 
+    private final GroupMemory memory;
     private final Coordinator coordinator;
     private final List<ApiHandler> handlers;
 
-    private Groups(Broker broker, Duration expiryCheckInterval) {
-        coordinator = new Coordinator(broker, expiryCheckInterval);
+    private Groups(Broker broker, Duration expiryCheckInterval, long memoryBytes) {
+        memory = new GroupMemory(broker.cluster().catalog().tenants(), memoryBytes);
+        coordinator = new Coordinator(broker, memory, expiryCheckInterval);
         handlers = Stream.of(
                         List.of(
                                 new FindCoordinatorApi(broker).handler(),
@@ -29,17 +34,21 @@ public final class Groups implements AutoCloseable {
     }
 
     public static Groups start(Broker broker) {
-        return start(broker, EXPIRY_CHECK_INTERVAL);
+        return start(broker, EXPIRY_CHECK_INTERVAL, MEMORY_BYTES);
     }
 
-    static Groups start(Broker broker, Duration expiryCheckInterval) {
-        Groups groups = new Groups(broker, expiryCheckInterval);
+    static Groups start(Broker broker, Duration expiryCheckInterval, long memoryBytes) {
+        Groups groups = new Groups(broker, expiryCheckInterval, memoryBytes);
         groups.coordinator.start();
         return groups;
     }
 
     public List<ApiHandler> handlers() {
         return handlers;
+    }
+
+    public GroupStats stats() {
+        return memory.stats();
     }
 
     @Override

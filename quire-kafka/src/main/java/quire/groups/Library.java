@@ -12,23 +12,24 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.internals.Plugin;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ClientInformation;
 import org.apache.kafka.common.network.ListenerName;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
-import org.apache.kafka.coordinator.common.runtime.CoordinatorBackgroundThreadPoolExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntimeMetricsImpl;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorShardBuilder;
-import org.apache.kafka.coordinator.common.runtime.MultiThreadedEventProcessor;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -41,10 +42,21 @@ import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
 import org.apache.kafka.server.util.timer.Timer;
+import quire.groups.limits.RequestLimits;
+import quire.groups.scheduling.FairScheduler;
+import quire.groups.scheduling.PatternMatcher;
 import quire.kafka.RequestContext;
+import quire.model.Catalog;
+import quire.model.Quota;
+import quire.model.Topic;
 
-/** Assembles and configures Kafka's group coordinator. */
-final class Library {
+/** Kafka's group coordinator, assembled and configured. Only the scheduler's thread may ask it about a shard. */
+record Library(
+        GroupCoordinator service,
+        CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime,
+        FairScheduler scheduler,
+        Timer timer,
+        LibraryStorage storage) {
     private static final int HEARTBEAT_MILLIS = 3000;
     private static final ListenerName LISTENER = new ListenerName("CLIENTS");
     private static final Map<String, Object> SETTINGS = Map.of(
@@ -60,10 +72,11 @@ final class Library {
             CONSUMER_GROUP_MIN_HEARTBEAT_INTERVAL_MS_CONFIG,
             HEARTBEAT_MILLIS);
 
-    private Library() {}
-
     /** @param expiryCheckInterval how often each shard looks for offsets that have expired */
-    static GroupCoordinator start(int shardCount, LibraryStorage storage, Duration expiryCheckInterval) {
+    static Library start(Topic shards, Catalog catalog, Duration expiryCheckInterval) {
+        var scheduler = new FairScheduler(tenant -> logBytesPerSecond(catalog, tenant));
+        var storage = new LibraryStorage(shards, scheduler);
+        var patterns = new PatternMatcher();
         Map<String, Object> settings = new HashMap<>(SETTINGS);
         settings.put(OFFSETS_RETENTION_CHECK_INTERVAL_MS_CONFIG, expiryCheckInterval.toMillis());
         GroupCoordinatorConfig config = GroupCoordinatorConfig.fromProps(settings);
@@ -80,16 +93,17 @@ final class Library {
                 .withTime(time)
                 .withTimer(timer)
                 // The broker keeps appends in order only if they come from one thread.
-                .withEventProcessor(
-                        new MultiThreadedEventProcessor(logs, "quire-groups-events-", 1, time, runtimeMetrics))
-                .withExecutorService(
-                        new CoordinatorBackgroundThreadPoolExecutor("quire-groups-patterns-", 1, time, runtimeMetrics))
-                .withCoordinatorShardBuilderSupplier(() -> new ShardBuilder(config, groupConfigs, storage))
+                .withEventProcessor(scheduler)
+                // Required, but never used, so it never starts a thread.
+                .withExecutorService(Executors.newCachedThreadPool())
+                .withCoordinatorShardBuilderSupplier(() -> new ShardBuilder(
+                        config, groupConfigs, storage, shard -> new PatternTasks(shard, patterns, catalog)))
                 .withLoader(storage)
                 .withPartitionWriter(storage)
                 .withSerializer(storage)
                 .withCompression(Compression.NONE)
-                .withAppendLingerMs(config.appendLingerMs())
+                // Each write is a batch of its own, so it is charged to its tenant, and fails nobody else's.
+                .withAppendLingerMs(OptionalInt.of(0))
                 .withWriteTimeout(Duration.ofMillis(config.offsetCommitTimeoutMs()))
                 .withCachedBufferMaxBytesSupplier(config::cachedBufferMaxBytes)
                 .withCoordinatorRuntimeMetrics(runtimeMetrics)
@@ -97,14 +111,36 @@ final class Library {
                 .build();
         GroupCoordinator library = GroupCoordinatorServices.over(
                 runtime, config, groupConfigs, groupMetrics, new NoShareGroups(), timer, time);
-        library.startup(() -> shardCount);
-        return library;
+        library.startup(shards::partitionCount);
+        scheduler.start();
+        return new Library(library, runtime, scheduler, timer, storage);
+    }
+
+    /** A tenant's groups may write an eighth as much as its producers, but never so little that they can't work. */
+    private static long logBytesPerSecond(Catalog catalog, String tenant) {
+        long bytesIn = catalog.tenants().limit(tenant, Quota.BYTES_IN);
+        return bytesIn == Quota.UNLIMITED ? bytesIn : Math.max(bytesIn, Quota.BYTES_IN.builtIn()) / 8;
+    }
+
+    void load(HostedShard shard, ShardLoader loader) {
+        storage.add(shard, loader);
+        // The library forgets a shard's epoch on resigning, so any will do.
+        service.onElection(shard.partition.partition(), 0);
+    }
+
+    /** Done before it returns, so nothing that this loading of the shard writes can reach a later one's log. */
+    void unload(HostedShard shard) {
+        service.onResignation(shard.partition.partition(), OptionalInt.empty());
+        scheduler.runEvents();
+        storage.remove(shard);
     }
 
     /** The library reads only the header, the address and the principal. */
     static AuthorizableRequestContext caller(RequestContext context) {
+        RequestHeader header = context.header();
+        String clientId = RequestLimits.shortClientId(header.clientId());
         return new org.apache.kafka.common.requests.RequestContext(
-                context.header(),
+                new RequestHeader(header.apiKey(), header.apiVersion(), clientId, header.correlationId()),
                 "",
                 context.client().getAddress(),
                 context.principal(),
@@ -114,14 +150,20 @@ final class Library {
                 false);
     }
 
-    /** Gives a shard its journal's time, so that the times in its records mean the same to every later coordinator. */
+    /** Gives a shard its journal's time, and timers and background tasks that know their tenants. */
     private static final class ShardBuilder extends GroupCoordinatorShard.Builder {
         private final LibraryStorage storage;
+        private final Function<HostedShard, PatternTasks> tasks;
         private int shard;
 
-        ShardBuilder(GroupCoordinatorConfig config, GroupConfigManager groupConfigs, LibraryStorage storage) {
+        ShardBuilder(
+                GroupCoordinatorConfig config,
+                GroupConfigManager groupConfigs,
+                LibraryStorage storage,
+                Function<HostedShard, PatternTasks> tasks) {
             super(config, groupConfigs);
             this.storage = storage;
+            this.tasks = tasks;
         }
 
         @Override
@@ -133,9 +175,14 @@ final class Library {
 
         @Override
         public GroupCoordinatorShard build() {
-            withTime(storage.nextToLoad(shard).time());
-            withAuthorizerPlugin(Optional.of(Plugin.wrapInstance(new TopicVisibility(), null, "authorizer")));
-            return super.build();
+            HostedShard hosted = storage.shard(shard);
+            withTime(new ElapsedTime(hosted.log::nowMillis));
+            withTimer(hosted.timers);
+            withExecutor(tasks.apply(hosted));
+            withAuthorizerPlugin(Optional.empty());
+            GroupCoordinatorShard built = super.build();
+            hosted.attach(built);
+            return built;
         }
     }
 

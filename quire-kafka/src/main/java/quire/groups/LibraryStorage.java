@@ -1,90 +1,61 @@
 package quire.groups;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.NotCoordinatorException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorLoader;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorPlayback;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.PartitionWriter;
 import org.apache.kafka.coordinator.common.runtime.Serializer;
-import org.apache.kafka.coordinator.group.generated.OffsetCommitValue;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.apache.kafka.storage.internals.log.VerificationGuard;
 import org.jspecify.annotations.Nullable;
-import quire.model.Catalog;
+import quire.groups.log.RecordKeys;
+import quire.groups.scheduling.FairScheduler;
 import quire.model.Topic;
 
-/**
- * The library's storage hooks. It names shards only by number, and acts on elections later, on its own thread. So
- * each election's log waits in a queue until the library loads it: what an earlier state writes can't reach a later log.
- */
+/** The library's storage hooks, which name shards only by number. For the scheduler's thread. */
 final class LibraryStorage
         implements PartitionWriter, CoordinatorLoader<CoordinatorRecord>, Serializer<CoordinatorRecord> {
     /** The library keeps a buffer of this size for each shard. A larger write still becomes one batch. */
     private static final LogConfig SMALL_BATCHES =
             new LogConfig(Map.of(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, 32 << 10));
 
-    private final Catalog catalog;
+    private record Hosted(HostedShard shard, ShardLoader loader) {}
+
     private final Topic topic;
-    private final Map<Integer, Queue<ShardLog>> offered = new ConcurrentHashMap<>();
-    private final Map<Integer, ShardLog> loaded = new ConcurrentHashMap<>();
+    private final FairScheduler scheduler;
+    private final Map<Integer, Hosted> byNumber = new HashMap<>();
 
-    LibraryStorage(Catalog catalog, Topic topic) {
-        this.catalog = catalog;
+    LibraryStorage(Topic topic, FairScheduler scheduler) {
         this.topic = topic;
+        this.scheduler = scheduler;
     }
 
-    /** Exactly one election must follow. */
-    void offer(int shard, ShardLog log) {
-        offered.computeIfAbsent(shard, _ -> new ConcurrentLinkedQueue<>()).add(log);
+    void add(HostedShard shard, ShardLoader loader) {
+        byNumber.put(shard.partition.partition(), new Hosted(shard, loader));
     }
 
-    /** For the library's thread, just before it loads the shard. */
-    ShardLog nextToLoad(int shard) {
-        return Objects.requireNonNull(offered.get(shard)).element();
+    void remove(HostedShard shard) {
+        byNumber.remove(shard.partition.partition());
     }
 
-    /**
-     * Done before it returns, from memory. The library would take the late end of an abandoned load for the end of the
-     * next one, and serve a half-read shard.
-     */
+    HostedShard shard(int number) {
+        return Objects.requireNonNull(byNumber.get(number)).shard;
+    }
+
     @Override
     public CompletableFuture<LoadSummary> load(TopicPartition shard, CoordinatorPlayback<CoordinatorRecord> state) {
-        ShardLog log = Objects.requireNonNull(offered.get(shard.partition())).remove();
-        loaded.put(shard.partition(), log);
-        try {
-            log.live().retain((key, value) -> replay(key, value, log.tenants(), state));
-        } catch (RuntimeException e) {
-            log.fail();
-            return CompletableFuture.failedFuture(e);
-        }
-        state.updateLastWrittenOffset(ShardLog.LOADED_POSITION);
-        state.updateLastCommittedOffset(ShardLog.LOADED_POSITION);
-        return CompletableFuture.completedFuture(null);
-    }
-
-    /** Leaves out deleted tenants' groups, and offsets of topics that were deleted while nobody coordinated the shard. */
-    private boolean replay(
-            byte[] key, byte[] value, ShardTenants tenants, CoordinatorPlayback<CoordinatorRecord> state) {
-        if (!tenants.accepts(RecordFormat.groupOf(key), RecordFormat.tenantIdOf(value))) {
-            return false;
-        }
-        CoordinatorRecord record = RecordFormat.read(key, value);
-        if (record.value().message() instanceof OffsetCommitValue offset
-                && catalog.isDeleted(offset.topicId().getLeastSignificantBits())) {
-            return false;
-        }
-        state.replay(0, RecordBatch.NO_PRODUCER_ID, RecordBatch.NO_PRODUCER_EPOCH, record);
-        return true;
+        return Objects.requireNonNull(byNumber.get(shard.partition()))
+                .loader
+                .replayInto(state)
+                .thenApply(_ -> null);
     }
 
     @Override
@@ -97,14 +68,14 @@ final class LibraryStorage
         if (record.value() == null) {
             return null;
         }
-        String groupId = RecordFormat.groupOf(serializeKey(record));
-        ShardLog log = Objects.requireNonNull(loaded.get(Shards.shardOf(groupId, topic)));
-        return RecordFormat.valueOf(record, log.tenants().stampFor(groupId));
+        String groupId = RecordKeys.groupOf(serializeKey(record));
+        return RecordFormat.valueOf(
+                record, shard(Shards.shardOf(groupId, topic)).tenants.stampFor(groupId));
     }
 
     @Override
     public void registerListener(TopicPartition shard, Listener listener) {
-        logOf(shard).activate(position -> {
+        shard(shard.partition()).log.listen(position -> {
             try {
                 listener.onHighWatermarkUpdated(shard, position);
             } catch (NotCoordinatorException _) {
@@ -115,7 +86,7 @@ final class LibraryStorage
 
     @Override
     public void deregisterListener(TopicPartition shard, Listener listener) {
-        loaded.remove(shard.partition());
+        shard(shard.partition()).log.listen(_ -> {});
     }
 
     @Override
@@ -125,7 +96,13 @@ final class LibraryStorage
 
     @Override
     public long append(TopicPartition shard, VerificationGuard guard, MemoryRecords records, short transactionVersion) {
-        return logOf(shard).append(records);
+        Runnable settled = scheduler.chargeWrite(records.sizeInBytes());
+        try {
+            return shard(shard.partition()).log.append(records, settled);
+        } catch (RuntimeException e) {
+            settled.run();
+            throw e;
+        }
     }
 
     @Override
@@ -139,12 +116,6 @@ final class LibraryStorage
         throw new UnsupportedOperationException("only Kafka's share coordinator trims its own log");
     }
 
-    private ShardLog logOf(TopicPartition shard) {
-        return Objects.requireNonNull(loaded.get(shard.partition()));
-    }
-
     @Override
-    public void close() {
-        offered.clear();
-    }
+    public void close() {}
 }

@@ -16,11 +16,13 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import quire.groups.limits.RequestLimits;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
 
@@ -54,13 +56,16 @@ final class MembershipApis {
             return CompletableFuture.failedFuture(Errors.KAFKA_STORAGE_ERROR.exception());
         }
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
+        // The answer can take minutes, so what waits for it holds on to nothing of the request but this.
+        String memberId = request.memberId();
         return coordinator
-                .askOnceLoaded(
-                        context.caller(),
-                        request.groupId(),
-                        library -> library.joinGroup(caller(context), normal, BufferSupplier.NO_CACHING))
+                .askOnceLoaded(context.caller(), request.groupId(), turn -> {
+                    RequestLimits.check(normal);
+                    turn.admitJoin(normal);
+                    return turn.library().joinGroup(caller(context), normal, BufferSupplier.NO_CACHING);
+                })
                 .exceptionally(failure -> new JoinGroupResponseData()
-                        .setMemberId(request.memberId())
+                        .setMemberId(memberId)
                         .setErrorCode(Errors.forException(failure).code()))
                 .thenApply(response -> new JoinGroupResponse(response, context.version()).data());
     }
@@ -70,10 +75,10 @@ final class MembershipApis {
             return CompletableFuture.failedFuture(Errors.INCONSISTENT_GROUP_PROTOCOL.exception());
         }
         return coordinator
-                .askOnceLoaded(
-                        context.caller(),
-                        request.groupId(),
-                        library -> library.syncGroup(caller(context), request, BufferSupplier.NO_CACHING))
+                .askOnceLoaded(context.caller(), request.groupId(), turn -> {
+                    turn.admission().sync(request);
+                    return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
+                })
                 .exceptionally(failure -> new SyncGroupResponseData()
                         .setErrorCode(Errors.forException(failure).code()))
                 .thenApply(response ->
@@ -86,7 +91,7 @@ final class MembershipApis {
                 .ask(
                         context.caller(),
                         request.groupId(),
-                        library -> library.heartbeat(caller(context), request),
+                        turn -> turn.library().heartbeat(caller(context), request),
                         response -> response.errorCode() == Errors.NONE.code())
                 .exceptionally(failure -> new HeartbeatResponseData()
                         .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
@@ -105,7 +110,7 @@ final class MembershipApis {
                         .setMembers(
                                 List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(request.memberId())));
         return coordinator
-                .ask(context.caller(), request.groupId(), library -> library.leaveGroup(caller(context), normal))
+                .ask(context.caller(), request.groupId(), turn -> turn.library().leaveGroup(caller(context), normal))
                 .thenApply(response -> new LeaveGroupResponse(response, context.version()).data());
     }
 
@@ -119,8 +124,18 @@ final class MembershipApis {
                 .ask(
                         context.caller(),
                         request.groupId(),
-                        library -> library.consumerGroupHeartbeat(caller(context), request),
+                        turn -> {
+                            RequestLimits.check(request);
+                            turn.admission().heartbeat(request);
+                            return turn.library().consumerGroupHeartbeat(caller(context), request);
+                        },
                         response -> response.errorCode() == Errors.NONE.code() && response.assignment() == null)
+                .exceptionally(failure -> {
+                    ApiError error = ApiError.fromThrowable(failure);
+                    return new ConsumerGroupHeartbeatResponseData()
+                            .setErrorCode(error.error().code())
+                            .setErrorMessage(error.message());
+                })
                 .thenApply(response -> isInMotion(request, response)
                         ? response.setHeartbeatIntervalMs(PROMPT_HEARTBEAT_MILLIS)
                         : response);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -16,8 +17,8 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.coordinator.group.GroupCoordinator;
 import quire.broker.Broker;
+import quire.groups.limits.RequestLimits;
 import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
@@ -50,13 +51,41 @@ final class OffsetCommitApi {
                     OffsetCommitRequest.getErrorResponse(request, Errors.KAFKA_STORAGE_ERROR));
         }
         request.setRetentionTimeMs(Math.min(request.retentionTimeMs(), MAX_RETENTION_MILLIS));
+        if (!RequestLimits.isGroupId(request.groupId())) {
+            return CompletableFuture.completedFuture(
+                    OffsetCommitRequest.getErrorResponse(request, Errors.INVALID_GROUP_ID));
+        }
+        // All the pieces are queued at once, so no later commit overtakes one.
+        List<OffsetCommitRequestData> pieces = CommitPieces.split(request);
+        if (pieces.size() == 1) {
+            return commitPiece(context, request, _ -> {});
+        }
+        // The first asks for room for them all, so a commit that is too large is refused whole.
+        CompletableFuture<GroupTurn> firstTurn = new CompletableFuture<>();
+        CompletableFuture<Void> admitted = firstTurn.thenAccept(
+                turn -> turn.admission().commit(withoutUnknown(request, context.caller(), new ArrayList<>())));
+        Consumer<GroupTurn> admitAll = turn -> {
+            firstTurn.complete(turn);
+            admitted.join();
+        };
+        return Futures.all(pieces.stream()
+                        .map(piece -> commitPiece(context, piece, admitAll))
+                        .toList())
+                .thenApplyAsync(answers -> CommitPieces.merge(answers, context.version()), context.executor());
+    }
+
+    private CompletableFuture<OffsetCommitResponseData> commitPiece(
+            RequestContext context, OffsetCommitRequestData piece, Consumer<GroupTurn> first) {
         return coordinator
                 .ask(
                         context.caller(),
-                        request.groupId(),
-                        library -> commitKnown(library, context, request),
+                        piece.groupId(),
+                        turn -> {
+                            first.accept(turn);
+                            return commitKnown(turn, context, piece);
+                        },
                         OffsetCommitApi::wasWritten)
-                .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(request, Errors.forException(failure)));
+                .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure)));
     }
 
     /**
@@ -64,13 +93,14 @@ final class OffsetCommitApi {
      * fall behind one to the next topic of that name, and replace it.
      */
     private CompletableFuture<OffsetCommitResponseData> commitKnown(
-            GroupCoordinator library, RequestContext context, OffsetCommitRequestData request) {
+            GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
         List<Unknown> unknown = new ArrayList<>();
         OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
+        turn.admission().commit(known);
         // The library would make a group even for a commit of nothing.
         CompletableFuture<OffsetCommitResponseData> committed = known.topics().isEmpty()
                 ? CompletableFuture.completedFuture(new OffsetCommitResponseData())
-                : library.commitOffsets(caller(context), known, BufferSupplier.NO_CACHING);
+                : turn.library().commitOffsets(caller(context), known, BufferSupplier.NO_CACHING);
         return unknown.isEmpty()
                 ? committed
                 : committed.thenCombineAsync(

@@ -31,7 +31,7 @@ record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
         CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(
                 context.caller(),
                 request.groupId(),
-                library -> library.deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
+                turn -> turn.library().deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
         return unknown.isEmpty()
                 ? deleted
                 : deleted.thenCombineAsync(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -19,9 +20,11 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
+import quire.groups.limits.ReplyBudget;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
@@ -29,6 +32,9 @@ import quire.model.Topic;
 
 /** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
 final class OffsetFetchApi {
+    /** In a reply, without its metadata. */
+    private static final int PARTITION_BYTES = 20;
+
     private final Broker broker;
     private final Coordinator coordinator;
 
@@ -43,11 +49,13 @@ final class OffsetFetchApi {
 
     private CompletableFuture<OffsetFetchResponseData> fetch(RequestContext context, OffsetFetchRequestData request) {
         short version = context.version();
-        return Futures.all(groupsOf(request, version).stream()
-                        .map(group -> fetch(context, group, request.requireStable())
+        ReplyBudget budget = new ReplyBudget();
+        return Futures.each(
+                        context,
+                        groupsOf(request, version),
+                        group -> fetch(context, group, request.requireStable(), budget)
                                 .exceptionally(failure ->
                                         OffsetFetchResponse.groupError(group, Errors.forException(failure), version)))
-                        .toList())
                 .thenApply(groups ->
                         new OffsetFetchResponse.Builder(groups).build(version).data());
     }
@@ -67,23 +75,37 @@ final class OffsetFetchApi {
     }
 
     private CompletableFuture<OffsetFetchResponseGroup> fetch(
-            RequestContext context, OffsetFetchRequestGroup group, boolean stable) {
+            RequestContext context, OffsetFetchRequestGroup group, boolean stable, ReplyBudget budget) {
         if (group.memberId() == null && group.memberEpoch() >= 0) {
             // The library would look the null up among the members.
             return CompletableFuture.failedFuture(Errors.UNKNOWN_MEMBER_ID.exception());
         }
-        if (group.topics() == null) {
-            return coordinator.askOnceLoaded(
-                    context.caller(), group.groupId(), library -> fetchAll(library, context, group, stable));
-        }
-        boolean allKnown = group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
+        Function<GroupTurn, CompletableFuture<OffsetFetchResponseGroup>> question = turn -> {
+            budget.requireRoom();
+            return (group.topics() == null
+                            ? fetchAll(turn.library(), context, group, stable)
+                            : fetchListed(turn.library(), context, group, stable))
+                    .thenApply(answer -> spend(budget, answer));
+        };
+        boolean allKnown =
+                group.topics() == null || group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
         return (allKnown ? CompletableFuture.completedFuture(true) : broker.sync())
                 .thenCompose(current -> current
-                        ? coordinator.askOnceLoaded(
-                                context.caller(),
-                                group.groupId(),
-                                library -> fetchListed(library, context, group, stable))
-                        : CompletableFuture.failedFuture(Errors.COORDINATOR_LOAD_IN_PROGRESS.exception()));
+                        ? coordinator.askOnceLoaded(context.caller(), group.groupId(), question)
+                        : Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
+    }
+
+    private static OffsetFetchResponseGroup spend(ReplyBudget budget, OffsetFetchResponseGroup answer) {
+        long bytes = 0;
+        for (OffsetFetchResponseTopics topic : answer.topics()) {
+            bytes += topic.name().length()
+                    + (long) PARTITION_BYTES * topic.partitions().size();
+            for (int i = 0; i < topic.partitions().size() && bytes <= ReplyBudget.MAX_BYTES; i++) {
+                bytes += Utils.utf8Length(topic.partitions().get(i).metadata());
+            }
+        }
+        budget.spend(bytes);
+        return answer;
     }
 
     /** Asks twice: only when it is given topic ids can the library leave out offsets of a name's earlier topics. */

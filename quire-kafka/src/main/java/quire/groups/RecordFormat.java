@@ -1,7 +1,5 @@
 package quire.groups;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -35,11 +33,6 @@ final class RecordFormat {
                     .putLong(offset.topicId().getLeastSignificantBits());
         }
         return out.putLong(tenantId).array();
-    }
-
-    /** Every key is its record's type, then the group's name after its length, and then whatever the type adds. */
-    static String groupOf(byte[] key) {
-        return new String(key, 2 * Short.BYTES, ByteBuffer.wrap(key).getShort(Short.BYTES), UTF_8);
     }
 
     static long tenantIdOf(byte[] value) {

@@ -2,9 +2,7 @@ package quire.groups;
 
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import quire.kafka.Caller;
 import quire.model.TenantId;
 import quire.model.Tenants;
@@ -21,7 +19,6 @@ final class ShardTenants {
     private final Tenants tenants;
     private final Map<String, Long> idsByName = new ConcurrentHashMap<>();
     private final Runnable reload;
-    private boolean closed;
 
     ShardTenants(Tenants tenants, Runnable reload) {
         this.tenants = tenants;
@@ -44,24 +41,21 @@ final class ShardTenants {
         return Objects.requireNonNull(idsByName.get(Topic.tenantOf(groupId)));
     }
 
-    /**
-     * Hands a request to the library, unless it would meet the groups of another tenant of the same name. It does so under
-     * the lock, so that the request is in the library's queue before the order to unload can be.
-     */
-    synchronized <T> Optional<T> admit(Caller caller, String groupId, Supplier<T> request) {
+    /** False if the request would meet the groups of another tenant of the same name. */
+    boolean admit(Caller caller, String groupId) {
         String name = Topic.tenantOf(groupId);
         TenantId current = tenants.idOf(name);
         // In this order: if the caller's tenant still exists, then the id that was read is that tenant's.
-        if (closed || !caller.isCurrent()) {
-            return Optional.empty();
+        if (!caller.isCurrent()) {
+            return false;
         }
         Long held = idsByName.get(name);
         if (held != null && !current.owns(held)) {
             reload.run();
-            return Optional.empty();
+            return false;
         }
         idsByName.put(name, current.value());
-        return Optional.of(request.get());
+        return true;
     }
 
     /** True if it did. */
@@ -72,10 +66,5 @@ final class ShardTenants {
             reload.run();
         }
         return found;
-    }
-
-    /** To be called before the library is told to unload the shard. */
-    synchronized void close() {
-        closed = true;
     }
 }

@@ -1,66 +1,103 @@
 package quire.groups;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.groups.limits.GroupMemory;
+import quire.groups.log.ShardLog;
+import quire.model.Catalog;
 import quire.model.Topic;
 
 /**
  * Keeps the library coordinating exactly those shards whose journals this node leads. A shard whose write has failed is
- * given up and read again, since nobody knows whether that write will commit. Its state belongs to the worker.
+ * given up and read again, since nobody knows whether that write will commit. Its state belongs to the scheduler's thread.
  */
 final class Shards implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-    private static final Duration TENANT_CHECK_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+    /** Loading a shard again interrupts its other groups, so the wait before doing that for a deferred one grows to this. */
+    private static final int MAX_CHECKS_BEFORE_RELOAD = 64;
+
+    private static final int DELETED_TOPICS_PER_TURN = 100;
 
     private final Broker broker;
+    private final Catalog catalog;
     private final Topic topic;
     private final Worker worker;
-    private final LibraryStorage storage;
-    private final GroupCoordinator library;
+    private final GroupMemory memory;
+    private final Library library;
+    private final Executor housekeeping;
     private final CatalogFeed feed;
     private final List<Shard> shards;
 
-    private Shards(Broker broker, Topic topic, Worker worker, Duration expiryCheckInterval) {
+    private Shards(Broker broker, Topic topic, Worker worker, GroupMemory memory, Duration expiryCheckInterval) {
         this.broker = broker;
+        this.catalog = broker.cluster().catalog();
         this.topic = topic;
         this.worker = worker;
-        this.storage = new LibraryStorage(broker.cluster().catalog(), topic);
-        this.library = Library.start(topic.partitionCount(), storage, expiryCheckInterval);
-        this.feed = new CatalogFeed(broker.cluster().catalog(), library);
+        this.memory = memory;
+        this.library = Library.start(topic, catalog, expiryCheckInterval);
+        this.housekeeping = library.scheduler().housekeeping();
+        this.feed = new CatalogFeed(catalog, library, worker, this::deleteOffsetsOf);
         this.shards =
                 IntStream.range(0, topic.partitionCount()).mapToObj(Shard::new).toList();
     }
 
     /** To be called on the worker. */
-    static Shards start(Broker broker, Topic topic, Worker worker, Duration expiryCheckInterval) {
-        Shards started = new Shards(broker, topic, worker, expiryCheckInterval);
+    static Shards start(Broker broker, Topic topic, Worker worker, GroupMemory memory, Duration expiryCheckInterval) {
+        Shards started = new Shards(broker, topic, worker, memory, expiryCheckInterval);
         broker.listen(started);
         started.feed.start();
-        started.shards.forEach(Shard::followLeadership);
-        started.dropDeletedTenants(-1);
+        started.housekeeping.execute(() -> {
+            started.shards.forEach(Shard::followLeadership);
+            started.check(-1);
+        });
         return started;
     }
 
-    /** This only frees their memory. Requests never wait for it, since each one makes the same check. */
-    private void dropDeletedTenants(long versionChecked) {
-        long version = broker.cluster().catalog().tenants().version();
+    /** Dropping deleted tenants here only frees their memory. Each request makes the same check. */
+    private void check(long tenantsVersionChecked) {
+        long version = catalog.tenants().version();
         for (Shard shard : shards) {
-            if (version != versionChecked && shard.serving instanceof ShardLog log) {
-                log.tenants().reloadIfAnyIsDeleted();
+            if (shard.hosted instanceof HostedShard hosted) {
+                if (version != tenantsVersionChecked) {
+                    hosted.tenants.reloadIfAnyIsDeleted();
+                }
+                shard.reloadIfDeferredFits(hosted);
             }
         }
-        worker.runAfter(TENANT_CHECK_INTERVAL, () -> dropDeletedTenants(version));
+        runAfter(CHECK_INTERVAL, () -> check(version));
+    }
+
+    private void deleteOffsetsOf(List<DeletedTopic> deleted) {
+        deleted.stream()
+                .collect(Collectors.groupingBy(each -> Topic.tenantOf(each.name())))
+                .forEach((tenant, topics) -> topics.stream()
+                        .gather(Gatherers.windowFixed(DELETED_TOPICS_PER_TURN))
+                        .forEach(some -> shards.forEach(shard -> {
+                            if (shard.hosted instanceof HostedShard hosted) {
+                                hosted.deleteOffsetsOf(tenant, some);
+                            }
+                        })));
+    }
+
+    private void runAfter(Duration delay, Runnable task) {
+        worker.runAfter(delay, () -> housekeeping.execute(task));
     }
 
     /** The same as the library's own choice. */
@@ -68,22 +105,18 @@ final class Shards implements Broker.Listener, AutoCloseable {
         return Utils.abs(groupId.hashCode()) % topic.partitionCount();
     }
 
-    GroupCoordinator library() {
-        return library;
-    }
-
-    /** The log behind whatever the library is asked about the shard from now until that log ends. Any thread. */
+    /** Null unless the shard is loaded here. Any thread. */
     @Nullable
-    ShardLog serving(int shard) {
-        ShardLog log = shards.get(shard).serving;
-        return log != null && log.isActive() ? log : null;
+    HostedShard serving(int shard) {
+        HostedShard hosted = shards.get(shard).hosted;
+        return hosted != null && hosted.isActive() ? hosted : null;
     }
 
     @Override
     public void leadershipChanged(int journal) {
         for (Shard shard : shards) {
             if (topic.journalOf(shard.index) == journal) {
-                worker.run(shard::followLeadership);
+                housekeeping.execute(shard::followLeadership);
             }
         }
     }
@@ -98,14 +131,13 @@ final class Shards implements Broker.Listener, AutoCloseable {
 
     @Override
     public void close() {
-        feed.close();
-        library.shutdown();
+        library.service().shutdown();
     }
 
     private final class Shard {
         private final int index;
         private @Nullable Tenure tenure;
-        private volatile @Nullable ShardLog serving;
+        private volatile @Nullable HostedShard hosted;
         /** Completes when no earlier log of this shard has an append outstanding. */
         private CompletableFuture<?> settled = CompletableFuture.completedFuture(null);
 
@@ -118,79 +150,69 @@ final class Shards implements Broker.Listener, AutoCloseable {
             if (tenure != null && tenure.journal == journal) {
                 return;
             }
-            resign();
-            if (journal != null) {
-                Tenure started = new Tenure(journal);
-                tenure = started;
-                settled.thenRun(() -> worker.run(() -> read(started)));
+            unload();
+            Tenure started = journal == null ? null : new Tenure(journal);
+            tenure = started;
+            if (started != null) {
+                settled.thenRunAsync(() -> load(started), housekeeping);
             }
         }
 
-        private void read(Tenure reader) {
-            if (tenure == reader) {
-                ShardReader.read(reader.journal, topic, index, worker::run)
-                        // A group must not be assigned from an older catalog than its last coordinator had.
-                        .thenCompose(contents -> feed.caughtUp().thenApply(_ -> contents))
-                        .whenComplete((contents, failure) -> {
-                            if (failure == null) {
-                                worker.run(() -> serve(reader, contents));
-                            } else {
-                                readAgain(reader, failure);
-                            }
-                        });
+        private void load(Tenure loader) {
+            if (tenure != loader) {
+                return;
+            }
+            int attempt = ++loader.attempts;
+            Runnable onLogFailure = () -> housekeeping.execute(() -> loadAgain(loader, attempt, null));
+            var log = new ShardLog(broker, loader.journal, topic, index, memory, housekeeping, onLogFailure);
+            var shard = new HostedShard(index, log, library, memory, catalog);
+            hosted = shard;
+            new ShardLoader(shard, library, catalog, loader.unloadable, failure -> loadAgain(loader, attempt, failure))
+                    .start(feed);
+        }
+
+        private void loadAgain(Tenure loader, int failedAttempt, @Nullable Throwable failedRead) {
+            if (tenure != loader || loader.attempts != failedAttempt || hosted == null) {
+                return;
+            }
+            loader.failedReads = failedRead == null ? 0 : loader.failedReads + 1;
+            if (Integer.bitCount(loader.failedReads) == 1) {
+                LOG.warn("Can't load shard {} of the consumer groups yet, and will retry: {}", index, "" + failedRead);
+            }
+            unload();
+            Duration delay = RETRY_DELAY.multipliedBy(Math.clamp(loader.failedReads, 1, 10));
+            settled.thenRun(() -> runAfter(delay, () -> load(loader)));
+        }
+
+        void reloadIfDeferredFits(HostedShard shard) {
+            if (tenure == null || memory.stats().unloadedGroups() == 0 || !shard.isActive()) {
+                return;
+            }
+            if (++tenure.checks >= tenure.checksBeforeReload
+                    && shard.log.index().hasRoomForDeferred(tenure.unloadable)) {
+                tenure.checks = 0;
+                tenure.checksBeforeReload = Math.min(2 * tenure.checksBeforeReload, MAX_CHECKS_BEFORE_RELOAD);
+                shard.log.fail();
             }
         }
 
-        private void readAgain(Tenure reader, Throwable failure) {
-            if (Integer.bitCount(++reader.failedReads) == 1) {
-                LOG.warn(
-                        "Can't read shard {} of the consumer groups yet, and will retry: {}",
-                        index,
-                        failure.toString());
-            }
-            worker.runAfter(RETRY_DELAY.multipliedBy(Math.min(reader.failedReads, 10)), () -> read(reader));
-        }
-
-        private void serve(Tenure reader, ShardReader.Contents contents) {
-            if (tenure == reader) {
-                ShardLog log = new ShardLog(
-                        broker, reader.journal, topic, index, contents, () -> worker.run(() -> restart(reader)));
-                storage.offer(index, log);
-                // The library forgets a shard's epoch on resigning, so any will do.
-                library.onElection(index, reader.journal.epoch());
-                serving = log;
-                LOG.debug(
-                        "Read {} KiB of group shard {} in {} ms",
-                        contents.logBytes() >> 10,
-                        index,
-                        (System.nanoTime() - reader.startNanos) / 1_000_000);
-            }
-        }
-
-        private void restart(Tenure failed) {
-            if (tenure == failed) {
-                resign();
-                worker.runAfter(RETRY_DELAY, this::followLeadership);
-            }
-        }
-
-        private void resign() {
-            ShardLog log = serving;
-            tenure = null;
-            serving = null;
-            if (log != null) {
-                log.tenants().close();
-                settled = log.end();
-                library.onResignation(index, OptionalInt.empty());
+        private void unload() {
+            HostedShard shard = hosted;
+            hosted = null;
+            if (shard != null) {
+                settled = shard.close();
             }
         }
     }
 
-    /** One attempt at coordinating a shard. It is compared by identity, so that late callbacks do nothing. */
+    /** A shard's time under one leadership of its journal. It is compared by identity, so that late callbacks do nothing. */
     private static final class Tenure {
         final LedJournal journal;
-        final long startNanos = System.nanoTime();
+        final Set<String> unloadable = new HashSet<>();
+        int attempts;
         int failedReads;
+        int checks;
+        int checksBeforeReload = 1;
 
         Tenure(LedJournal journal) {
             this.journal = journal;

@@ -26,7 +26,6 @@ import quire.kafka.query.ListOffsetsApi;
 import quire.kafka.query.MetadataApi;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
-import quire.kafka.quota.GroupQuota;
 import quire.security.Tls;
 import quire.security.admission.Stranger;
 
@@ -60,7 +59,7 @@ public final class KafkaServer implements AutoCloseable {
         TopicAdmin topics = new TopicAdmin(directory, config);
         FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().memoryBytes());
 
-        List<ApiHandler> handlers = new ArrayList<>(GroupQuota.limit(extraHandlers, accounts));
+        List<ApiHandler> handlers = new ArrayList<>(extraHandlers);
         handlers.add(ProducerIdApi.handler(broker));
         handlers.addAll(new ClusterApis(directory, quorum).handlers());
         handlers.add(new ListOffsetsApi(directory).handler());

@@ -28,6 +28,7 @@ import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
+import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
@@ -44,14 +45,14 @@ final class GroupsFixture implements AutoCloseable {
     static final int OTHER_NODE = 2;
 
     final InMemoryBroker broker = new InMemoryBroker(9092);
-    private final Groups groups;
+    private Groups groups;
 
     GroupsFixture() {
         this(Groups.EXPIRY_CHECK_INTERVAL);
     }
 
     private GroupsFixture(Duration expiryCheckInterval) {
-        groups = Groups.start(broker, expiryCheckInterval);
+        groups = Groups.start(broker, expiryCheckInterval, Groups.MEMORY_BYTES);
     }
 
     static GroupsFixture inUse() {
@@ -67,8 +68,25 @@ final class GroupsFixture implements AutoCloseable {
         return fixture;
     }
 
-    @SuppressWarnings("unchecked")
+    /** As another node with that much memory for groups, which takes over all the shards. */
+    void restartWith(long memoryBytes) {
+        groups.close();
+        IntStream.range(0, InMemoryBroker.JOURNALS).forEach(journal -> broker.setLeader(journal, InMemoryBroker.NODE));
+        groups = Groups.start(broker, Groups.EXPIRY_CHECK_INTERVAL, memoryBytes);
+    }
+
+    GroupStats stats() {
+        return groups.stats();
+    }
+
     <T extends ApiMessage> CompletableFuture<T> send(ApiMessage request, int version) {
+        return handle(
+                overTheWire(request, ApiMessageType.fromApiKey(request.apiKey()).newRequest(), version), version);
+    }
+
+    /** Only the answer passes through the codec. */
+    @SuppressWarnings("unchecked")
+    <T extends ApiMessage> CompletableFuture<T> handle(ApiMessage request, int version) {
         ApiHandler handler = groups.handlers().stream()
                 .filter(each -> each.key().id == request.apiKey())
                 .findFirst()
@@ -82,9 +100,8 @@ final class GroupsFixture implements AutoCloseable {
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, Runnable::run)),
                 () -> true);
-        return handler.action()
-                .apply(context, overTheWire(request, type.newRequest(), version))
-                .thenApply(response -> (T) overTheWire(response, type.newResponse(), version));
+        return handler.action().apply(context, request).thenApply(response ->
+                (T) overTheWire(response, type.newResponse(), version));
     }
 
     <T extends ApiMessage> T ask(ApiMessage request, int version) {
@@ -163,6 +180,12 @@ final class GroupsFixture implements AutoCloseable {
     long shardBytes() {
         return Objects.requireNonNull(broker.led(journal()))
                 .retainedBytes(topic(InternalTopics.GROUPS).partitionId(shard()));
+    }
+
+    /** Rises with each compaction. */
+    long shardStart() {
+        return Objects.requireNonNull(broker.led(journal()))
+                .startOffset(topic(InternalTopics.GROUPS).partitionId(shard()));
     }
 
     private int shard() {

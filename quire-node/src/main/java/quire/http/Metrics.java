@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.groups.limits.GroupStats;
 import quire.kafka.KafkaStats;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
@@ -30,10 +31,12 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(NodeReport report, KafkaStats clients, ClusterState cluster, @Nullable Tls tls) {
+    static Response scrape(
+            NodeReport report, KafkaStats clients, GroupStats groups, ClusterState cluster, @Nullable Tls tls) {
         var metrics = new Metrics();
         metrics.node(report);
         metrics.clients(clients);
+        metrics.groups(groups);
         metrics.traffic(report.engine());
         metrics.replication(report.engine().counters());
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
@@ -56,6 +59,12 @@ final class Metrics {
             out.flag("quire.controller.leading", report.leadsQuorum(), "1 if this controller leads the others.");
             out.gauge("quire.controller.term", quorum.term(), "Rises with each election among the controllers.");
         }
+    }
+
+    private void groups(GroupStats groups) {
+        out.gauge("quire.groups.memory.bytes", groups.usedBytes(), "The heap that consumer groups take, as estimated.");
+        out.gauge("quire.groups.memory.limit.bytes", groups.budgetBytes(), "The most that they may take.");
+        out.gauge("quire.groups.unloaded", groups.unloadedGroups(), "Groups that are loading, or wait for memory.");
     }
 
     private void clients(KafkaStats clients) {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
+import quire.groups.limits.GroupStats;
 import quire.kafka.KafkaStats;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
@@ -40,6 +41,8 @@ public interface NodeView {
     Accounts accounts();
 
     KafkaStats clients();
+
+    GroupStats groups();
 
     /** By node id. They are all that a node knows of its cluster until one of them has answered. */
     SortedMap<Integer, Address> controllers();

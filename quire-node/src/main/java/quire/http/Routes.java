@@ -31,8 +31,8 @@ final class Routes {
             case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" ->
-                slowly(() ->
-                        Metrics.scrape(report(), node.clients(), node.broker().cluster(), node.tls()));
+                slowly(() -> Metrics.scrape(
+                        report(), node.clients(), node.groups(), node.broker().cluster(), node.tls()));
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));

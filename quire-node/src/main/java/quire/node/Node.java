@@ -18,6 +18,7 @@ import quire.broker.BrokerStatus;
 import quire.broker.Engine;
 import quire.controller.Quorum;
 import quire.groups.Groups;
+import quire.groups.limits.GroupStats;
 import quire.http.HttpServer;
 import quire.http.NodeView;
 import quire.kafka.KafkaConfig;
@@ -166,6 +167,11 @@ public final class Node implements NodeView {
     @Override
     public KafkaStats clients() {
         return kafka.stats();
+    }
+
+    @Override
+    public GroupStats groups() {
+        return groups.stats();
     }
 
     @Override

@@ -4,8 +4,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.apache.kafka.common.message.ListGroupsResponseData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
@@ -48,20 +46,11 @@ public final class Policy {
             return CompletableFuture.failedFuture(refusal.exception());
         }
         CompletableFuture<? extends ApiMessage> reply = handler.action().apply(context, request);
-        if (handler.key() == ApiKeys.LIST_GROUPS) {
-            return reply.thenApplyAsync(all -> onlyOwn((ListGroupsResponseData) all, caller), context.executor());
-        }
         if (!ConnectionAllowance.isAudited(handler.key())) {
             return reply;
         }
         return reply.whenCompleteAsync(
                 (response, failure) -> RequestAudit.served(context, needs, request, response, failure),
                 context.executor());
-    }
-
-    private static ListGroupsResponseData onlyOwn(ListGroupsResponseData all, Caller caller) {
-        return all.setGroups(all.groups().stream()
-                .filter(group -> caller.mayName(group.groupId()))
-                .toList());
     }
 }

@@ -80,7 +80,7 @@ final class Rules {
                 new IncrementalAlterConfigsRequestData(),
                 r -> settings(r.resources(), t -> t.resourceType(), t -> t.resourceName()));
 
-        // Its reply is cut down instead.
+        // The coordinator lists only the groups that the caller may name.
         rule(new ListGroupsRequestData(), _ -> Needs.NOTHING);
         rule(new FindCoordinatorRequestData(), Rules::coordinators);
         rule(new JoinGroupRequestData(), r -> Needs.group(r.groupId()).andTopics(subscribed(r), name -> name));

@@ -1,5 +1,6 @@
 package org.apache.kafka.coordinator.group;
 
+import java.lang.reflect.Field;
 import java.util.Optional;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -16,6 +17,17 @@ import org.apache.kafka.server.util.timer.Timer;
  */
 public final class GroupCoordinatorServices {
     private GroupCoordinatorServices() {}
+
+    /** The library has no other way to tell how many members a group has, and what they hold, while it forms. */
+    public static GroupMetadataManager groupsOf(GroupCoordinatorShard shard) {
+        try {
+            Field field = GroupCoordinatorShard.class.getDeclaredField("groupMetadataManager");
+            field.setAccessible(true);
+            return (GroupMetadataManager) field.get(shard);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("Kafka's group coordinator has changed", e);
+        }
+    }
 
     public static GroupCoordinator over(
             CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime,

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.log;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,7 +7,6 @@ import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 import quire.model.Batches;
 
 /** Packs a shard's records into batches that a journal accepts. */
@@ -26,7 +25,9 @@ final class ShardBatches {
         }
         List<SimpleRecord> records = new ArrayList<>();
         write.records().forEach(record -> records.add(new SimpleRecord(record)));
-        int offsets = (int) records.stream().takeWhile(ShardBatches::isOffset).count();
+        int offsets = (int) records.stream()
+                .takeWhile(record -> RecordKeys.isOffset(record.key()))
+                .count();
         List<byte[]> batches = ofIndependent(records.subList(0, offsets));
         if (offsets < records.size()) {
             byte[] rest = encode(records.subList(offsets, records.size()));
@@ -58,10 +59,6 @@ final class ShardBatches {
             batches.add(encode(records.subList(from, records.size())));
         }
         return batches;
-    }
-
-    private static boolean isOffset(SimpleRecord record) {
-        return record.key().getShort(record.key().position()) == CoordinatorRecordType.OFFSET_COMMIT.id();
     }
 
     private static byte[] encode(List<SimpleRecord> records) {

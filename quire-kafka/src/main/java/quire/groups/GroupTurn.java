@@ -1,0 +1,93 @@
+package quire.groups;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
+import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.groups.limits.Admission;
+import quire.groups.limits.GroupUsage;
+import quire.kafka.Caller;
+import quire.kafka.RequestContext;
+
+/** One request's turn with one group, on the scheduler's thread. */
+final class GroupTurn {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupTurn.class);
+
+    private final HostedShard shard;
+    private final Library library;
+    private final Caller caller;
+    private final String groupId;
+    private boolean joined;
+
+    GroupTurn(HostedShard shard, Library library, Caller caller, String groupId) {
+        this.shard = shard;
+        this.library = library;
+        this.caller = caller;
+        this.groupId = groupId;
+    }
+
+    Caller caller() {
+        return caller;
+    }
+
+    String groupId() {
+        return groupId;
+    }
+
+    /** Throws if the group is deferred, since the library would say that there is no such group. */
+    GroupCoordinator library() {
+        requireLoaded();
+        return library.service();
+    }
+
+    Admission admission() {
+        requireLoaded();
+        return shard.admission(groupId);
+    }
+
+    void admitJoin(JoinGroupRequestData request) {
+        admission().join(request);
+        joined = true;
+    }
+
+    boolean hasJoined() {
+        return joined;
+    }
+
+    /** A deferred group has no live members, and is deleted without being loaded. */
+    CompletableFuture<Errors> delete(RequestContext context) {
+        CompletableFuture<Errors> deleted = isDeferred()
+                ? shard.log
+                        .deleteUnloaded(groupId)
+                        .thenApplyAsync(
+                                _ -> {
+                                    shard.log.index().forgetUnloaded(groupId);
+                                    return Errors.NONE;
+                                },
+                                library.scheduler().housekeeping())
+                : library.runtime()
+                        .scheduleWriteOperation(
+                                "delete-groups",
+                                shard.partition,
+                                state -> state.deleteGroups(Library.caller(context), List.of(groupId)))
+                        .thenApply(results ->
+                                Errors.forCode(results.iterator().next().errorCode()));
+        return deleted.exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException(
+                "delete-groups", "a group", failure, (error, _) -> error, LOG));
+    }
+
+    private boolean isDeferred() {
+        GroupUsage usage = shard.log.index().find(groupId);
+        return usage != null && !usage.isLoaded();
+    }
+
+    private void requireLoaded() {
+        if (isDeferred()) {
+            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("This node has no memory to load the group into.");
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package quire.groups;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.group.Group;
+import org.apache.kafka.coordinator.group.GroupCoordinatorServices;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
+import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
+import org.apache.kafka.coordinator.group.GroupMetadataManager;
+import org.jspecify.annotations.Nullable;
+import quire.groups.limits.Admission;
+import quire.groups.limits.GroupMemory;
+import quire.groups.limits.GroupUsage;
+import quire.groups.log.ShardLog;
+import quire.groups.scheduling.FairScheduler;
+import quire.groups.scheduling.GroupTimers;
+import quire.groups.scheduling.GroupWork;
+import quire.kafka.Caller;
+import quire.model.Catalog;
+import quire.model.Tenant;
+import quire.model.Topic;
+
+/**
+ * One loading of a shard. Whatever the library does to one of its groups passes through here, so that it runs in that
+ * tenant's turn and the group is measured afterwards. For the scheduler's thread, unless stated.
+ */
+final class HostedShard implements GroupWork {
+    /** The library's scans of a whole shard wait for their commits, which loading must not. It is no tenant's name. */
+    private static final String EXPIRY_LANE = ".expiry";
+
+    private static final int TOMBSTONES_PER_TURN = 4000;
+
+    final TopicPartition partition;
+    final ShardLog log;
+    final ShardTenants tenants;
+    final GroupTimers timers;
+    private final Library library;
+    private final FairScheduler scheduler;
+    private final GroupMemory memory;
+    private final Catalog catalog;
+    private final CompletableFuture<Void> activated = new CompletableFuture<>();
+    private @Nullable GroupCoordinatorShard state;
+    private @Nullable GroupMetadataManager groups;
+    private @Nullable GroupTurn turn;
+    private volatile boolean closed;
+
+    HostedShard(int number, ShardLog log, Library library, GroupMemory memory, Catalog catalog) {
+        this.partition = new TopicPartition(Topic.GROUPS, number);
+        this.log = log;
+        this.library = library;
+        this.scheduler = library.scheduler();
+        this.memory = memory;
+        this.catalog = catalog;
+        this.tenants = new ShardTenants(catalog.tenants(), log::fail);
+        this.timers = new GroupTimers(library.timer(), memory, this, this::groupOfTimer);
+    }
+
+    void attach(GroupCoordinatorShard built) {
+        state = built;
+        groups = GroupCoordinatorServices.groupsOf(built);
+    }
+
+    /** Once the library has finished loading. */
+    void activate() {
+        log.index().groupIds(true).forEach(groupId -> measure(groupId, true));
+        activated.complete(null);
+        log.compactIfDue();
+    }
+
+    /** Any thread. */
+    boolean isActive() {
+        return activated.isDone() && !closed;
+    }
+
+    /** Null between the turns of requests. */
+    @Nullable
+    GroupTurn turn() {
+        return turn;
+    }
+
+    /** Any thread. One tenant's questions are put in the order given. */
+    <T> CompletableFuture<T> ask(Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
+        return inTurnOf(Topic.tenantOf(groupId), () -> {
+            if (!tenants.admit(caller, groupId)) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+            }
+            GroupTurn started = new GroupTurn(this, library, caller, groupId);
+            turn = started;
+            try {
+                return question.apply(started);
+            } finally {
+                scheduler.runEvents();
+                turn = null;
+                settle(groupId, started.hasJoined());
+            }
+        });
+    }
+
+    /** Any thread. A group that isn't loaded is listed whatever the filters, since it may match them. */
+    CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
+        return inTurnOf(
+                Objects.requireNonNullElse(caller.tenant(), Tenant.OPERATOR),
+                () -> library.runtime().scheduleReadOperation("list-groups", partition, (shard, committed) -> {
+                    var listed =
+                            new ArrayList<>(shard.listGroups(request.statesFilter(), request.typesFilter(), committed));
+                    for (String groupId : log.index().groupIds(false)) {
+                        listed.add(new ListedGroup().setGroupId(groupId).setGroupState("Unknown"));
+                    }
+                    listed.removeIf(group -> !caller.mayName(group.groupId()));
+                    return listed;
+                }));
+    }
+
+    private <T> CompletableFuture<T> inTurnOf(String tenant, Supplier<CompletableFuture<T>> task) {
+        CompletableFuture<CompletableFuture<T>> started = new CompletableFuture<>();
+        boolean queued = scheduler.trySubmit(tenant, () -> {
+            try {
+                started.complete(closed ? Futures.refuse(Errors.NOT_COORDINATOR) : task.get());
+            } catch (RuntimeException e) {
+                started.completeExceptionally(e);
+            }
+        });
+        return queued ? started.thenCompose(answer -> answer) : Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    }
+
+    @Override
+    public void write(
+            @Nullable String groupId,
+            Supplier<CoordinatorResult<Void, CoordinatorRecord>> operation,
+            Runnable onFailure) {
+        scheduler
+                .laneOf(groupId == null ? EXPIRY_LANE : Topic.tenantOf(groupId))
+                .execute(() -> write(groupId, operation).exceptionally(_ -> {
+                    onFailure.run();
+                    return null;
+                }));
+    }
+
+    private CompletableFuture<Void> write(
+            @Nullable String groupId, Supplier<CoordinatorResult<Void, CoordinatorRecord>> operation) {
+        if (closed) {
+            return CompletableFuture.completedFuture(null);
+        }
+        var written = library.runtime().scheduleWriteOperation("upkeep", partition, _ -> operation.get());
+        scheduler.runEvents();
+        settle(groupId, false);
+        return written;
+    }
+
+    /**
+     * Deletes the offsets of a tenant's deleted topics, a turn's worth at a time. Any thread. If that fails they are still
+     * never served, since they bear their topic's id, and the next loading drops them.
+     */
+    void deleteOffsetsOf(String tenant, List<DeletedTopic> topics) {
+        activated.thenRun(() -> scheduler.trySubmit(
+                tenant,
+                () -> write(null, () -> {
+                    var tombstones = Objects.requireNonNull(state)
+                            .onTopicsDeleted(topics)
+                            .records();
+                    if (tombstones.size() > TOMBSTONES_PER_TURN) {
+                        deleteOffsetsOf(tenant, topics);
+                    }
+                    return new CoordinatorResult<>(
+                            tombstones.subList(0, Math.min(tombstones.size(), TOMBSTONES_PER_TURN)), false);
+                })));
+    }
+
+    Admission admission(String groupId) {
+        return new Admission(memory, catalog, Objects.requireNonNull(state), groupId, group(groupId));
+    }
+
+    private void settle(@Nullable String groupId, boolean joined) {
+        if (groupId != null) {
+            measure(groupId, joined);
+        }
+        log.index().takeEmptied().forEach(emptied -> measure(emptied, false));
+    }
+
+    private void measure(String groupId, boolean joined) {
+        Group group = group(groupId);
+        GroupUsage usage =
+                group == null ? log.index().find(groupId) : log.index().open(groupId);
+        if (usage != null && usage.isLoaded()) {
+            usage.measure(group, joined);
+            if (group == null) {
+                log.index().closeIfEmpty(groupId);
+            }
+        }
+    }
+
+    private @Nullable Group group(String groupId) {
+        return Objects.requireNonNull(groups).maybeGroup(groupId, Long.MAX_VALUE);
+    }
+
+    private @Nullable String groupOfTimer(String key) {
+        return turn != null ? turn.groupId() : GroupTimers.groupNamedIn(key, id -> group(id) != null);
+    }
+
+    /** The result completes when no append of this loading is outstanding. */
+    CompletableFuture<Void> close() {
+        closed = true;
+        timers.close();
+        CompletableFuture<Void> settled = log.end();
+        library.unload(this);
+        // Requests that wait may hold on to this object, but not to all that it had loaded.
+        state = null;
+        groups = null;
+        return settled;
+    }
+}

@@ -1,0 +1,69 @@
+package quire.groups;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import quire.groups.scheduling.PatternMatcher;
+import quire.kafka.Caller;
+import quire.model.Catalog;
+import quire.model.Topic;
+
+/** A shard's background tasks. All that the library has is matching a group's patterns, which it starts at a heartbeat. */
+final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
+    private final HostedShard shard;
+    private final PatternMatcher matcher;
+    private final Catalog catalog;
+    private final Set<String> scheduled = new HashSet<>();
+
+    PatternTasks(HostedShard shard, PatternMatcher matcher, Catalog catalog) {
+        this.shard = shard;
+        this.matcher = matcher;
+        this.catalog = catalog;
+    }
+
+    @Override
+    public <R> boolean schedule(String key, TaskRunnable<R> task, TaskOperation<CoordinatorRecord, R> operation) {
+        GroupTurn turn = Objects.requireNonNull(shard.turn());
+        if (!scheduled.add(key)) {
+            return false;
+        }
+        String groupId = turn.groupId();
+        Caller caller = turn.caller();
+        matcher.match(Topic.tenantOf(groupId), () -> namesSeenBy(caller), shard::isActive, task)
+                .whenComplete((result, failure) -> shard.write(
+                        groupId,
+                        () -> scheduled.remove(key) && hasRoomFor(groupId, result)
+                                ? operation.onComplete(result, failure)
+                                : new CoordinatorResult<>(List.of()),
+                        () -> {}));
+        return true;
+    }
+
+    /** If not, the group keeps the topics that it has, and the library tries again at a later heartbeat. */
+    private boolean hasRoomFor(String groupId, Object result) {
+        return !(result instanceof Map<?, ?> matches)
+                || shard.admission(groupId).hasRoomFor(matches);
+    }
+
+    private Collection<String> namesSeenBy(Caller caller) {
+        String tenant = caller.tenant();
+        Collection<Topic> topics = tenant == null ? catalog.topics() : catalog.topicsOf(tenant);
+        return topics.stream().map(Topic::name).filter(caller::mayName).toList();
+    }
+
+    @Override
+    public boolean isScheduled(String key) {
+        return scheduled.contains(key);
+    }
+
+    @Override
+    public void cancel(String key) {
+        scheduled.remove(key);
+    }
+}

@@ -1,0 +1,79 @@
+package quire.groups.limits;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
+import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
+
+/** Estimates of the heap that the library's state takes, in bytes. */
+public final class Footprint {
+    /** A topic that a group of the consumer protocol subscribes to, however many of its members do. */
+    static final int SUBSCRIBED_TOPIC = 300;
+    /** A name or a number in a set. */
+    static final int ELEMENT = 64;
+
+    static final int MEMBER = 500;
+
+    private static final int GROUP = 700;
+    private static final int INDEXED_GROUP = 250;
+    private static final int RECORD = 112;
+    private static final int INDEX_ENTRY = 40;
+    private static final int PROTOCOL = 150;
+    private static final int TIMER = 250;
+
+    private Footprint() {}
+
+    /** What a record of the log becomes once it is loaded, besides its entry in the index. */
+    public static long ofRecord(short type, int valueBytes) {
+        int expansion = switch (CoordinatorRecordType.fromId(type)) {
+            // Four bytes for a partition become boxed numbers in several maps.
+            case CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER, CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT -> 14;
+            case CONSUMER_GROUP_MEMBER_METADATA, CONSUMER_GROUP_REGULAR_EXPRESSION -> 6;
+            // One character outside Latin-1 doubles a whole string.
+            default -> 2;
+        };
+        return RECORD + (long) expansion * valueBytes;
+    }
+
+    public static int ofIndexEntry(int keyBytes) {
+        return INDEX_ENTRY + keyBytes;
+    }
+
+    /** The key holds the ids of a group and a member, and the timer keeps those alive too. */
+    public static int ofTimer(String key) {
+        return TIMER + 4 * key.length();
+    }
+
+    static long ofGroup(String id) {
+        return GROUP + 4L * id.length();
+    }
+
+    static long ofIndexedGroup(String id) {
+        return INDEXED_GROUP + 2L * id.length();
+    }
+
+    static long ofClassicMember(JoinGroupRequestProtocolCollection protocols) {
+        return MEMBER + ofProtocols(protocols) + (long) ELEMENT * topicsIn(protocols);
+    }
+
+    static long ofProtocols(JoinGroupRequestProtocolCollection protocols) {
+        long bytes = 0;
+        for (JoinGroupRequestProtocol protocol : protocols) {
+            bytes += PROTOCOL + 2L * protocol.name().length() + protocol.metadata().length;
+        }
+        return bytes;
+    }
+
+    /** At most how many topics a classic consumer subscribes to. Each protocol's metadata begins with their count. */
+    static int topicsIn(JoinGroupRequestProtocolCollection protocols) {
+        int most = 0;
+        for (JoinGroupRequestProtocol protocol : protocols) {
+            byte[] metadata = protocol.metadata();
+            if (metadata.length >= Short.BYTES + Integer.BYTES) {
+                int count = ByteBuffer.wrap(metadata).getInt(Short.BYTES);
+                most = count <= metadata.length / Short.BYTES ? Math.max(most, count) : most;
+            }
+        }
+        return most;
+    }
+}

@@ -1,0 +1,144 @@
+package quire.groups.limits;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.common.protocol.Errors;
+import quire.model.Quota;
+import quire.model.Tenants;
+import quire.model.Topic;
+
+/**
+ * What each tenant's groups hold on this node, and whether they may hold more. For the scheduler's thread.
+ *
+ * <p>A small tenant may use the node's budget to the last byte. A larger one must leave a reserve, and besides that a
+ * part of what it holds itself, so the largest are refused first. The bar is lower for loading than for growing, and
+ * lower still for the members that a group already has: what was let in should fit after a failover, and go on working.
+ */
+public final class GroupMemory {
+    private static final int SMALL_TENANTS_IN_BUDGET = 1024;
+
+    /** Rebalances of existing members may take a tenant this far past its quota, as a failover can. */
+    private static final int UPKEEP_FACTOR = 2;
+
+    private enum Purpose {
+        GROWTH(4, 2),
+        LOADING(8, 8),
+        UPKEEP(16, 64);
+
+        final int reserveDivisor;
+        final int shareDivisor;
+
+        Purpose(int reserveDivisor, int shareDivisor) {
+            this.reserveDivisor = reserveDivisor;
+            this.shareDivisor = shareDivisor;
+        }
+    }
+
+    private static final class Holding {
+        long groups;
+        long members;
+        long bytes;
+    }
+
+    private static final Holding NOTHING = new Holding();
+
+    private final Tenants tenants;
+    private final long budgetBytes;
+    private final Map<String, Holding> byTenant = new HashMap<>();
+    private volatile long usedBytes;
+    private volatile long unloadedGroups;
+    /** For the indexes of groups that aren't loaded. These have a budget of their own, so as to crowd nobody out. */
+    private long unloadedBytes;
+
+    public GroupMemory(Tenants tenants, long budgetBytes) {
+        this.tenants = tenants;
+        this.budgetBytes = budgetBytes;
+    }
+
+    /** Any thread may call this. */
+    public GroupStats stats() {
+        return new GroupStats(usedBytes, budgetBytes, unloadedGroups);
+    }
+
+    /** For memory that can outlive the group. Negative to give it back. */
+    public void charge(String groupId, long bytes) {
+        add(Topic.tenantOf(groupId), 0, 0, bytes);
+    }
+
+    public boolean hasRoomToIndex() {
+        return unloadedBytes <= budgetBytes / 3;
+    }
+
+    boolean hasRoomToLoad(String tenant, long bytes) {
+        return fits(tenant, bytes, Purpose.LOADING);
+    }
+
+    boolean hasRoomForUpkeep(String tenant, long bytes) {
+        return (holding(tenant).bytes + bytes) / UPKEEP_FACTOR <= limit(tenant, Quota.GROUP_BYTES)
+                && fits(tenant, bytes, Purpose.UPKEEP);
+    }
+
+    void requireRoomForUpkeep(String tenant, long bytes) {
+        if (bytes > 0 && !hasRoomForUpkeep(tenant, bytes)) {
+            throw full();
+        }
+    }
+
+    /** A quota refuses for good. A full node asks the client to try again, since that is no fault of the tenant's. */
+    void requireRoom(String tenant, int groups, int members, long bytes) {
+        Holding held = holding(tenant);
+        require(tenant, Quota.GROUPS, held.groups, groups, Errors.GROUP_AUTHORIZATION_FAILED);
+        require(tenant, Quota.GROUP_MEMBERS, held.members, members, Errors.GROUP_MAX_SIZE_REACHED);
+        require(tenant, Quota.GROUP_BYTES, held.bytes, bytes, Errors.GROUP_AUTHORIZATION_FAILED);
+        if (bytes > 0 && !fits(tenant, bytes, Purpose.GROWTH)) {
+            throw full();
+        }
+    }
+
+    boolean hasRoomToGrow(String tenant, long bytes) {
+        return holding(tenant).bytes + bytes <= limit(tenant, Quota.GROUP_BYTES) && fits(tenant, bytes, Purpose.GROWTH);
+    }
+
+    long limit(String tenant, Quota quota) {
+        return tenants.limit(tenant, quota);
+    }
+
+    private void require(String tenant, Quota quota, long held, long more, Errors refusal) {
+        if (more > 0 && held + more > limit(tenant, quota)) {
+            throw refusal.exception("Tenant %s has reached its quota on this node: %s=%d."
+                    .formatted(tenant, quota.key(), limit(tenant, quota)));
+        }
+    }
+
+    private static RuntimeException full() {
+        return Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("This node has no memory left for the tenant's groups.");
+    }
+
+    private boolean fits(String tenant, long bytes, Purpose purpose) {
+        long held = holding(tenant).bytes + bytes;
+        long free = budgetBytes - usedBytes - bytes;
+        return held <= budgetBytes / SMALL_TENANTS_IN_BUDGET
+                ? free >= 0
+                : free >= budgetBytes / purpose.reserveDivisor + held / purpose.shareDivisor;
+    }
+
+    private Holding holding(String tenant) {
+        return byTenant.getOrDefault(tenant, NOTHING);
+    }
+
+    void add(String tenant, int groups, int members, long bytes) {
+        Holding held = byTenant.computeIfAbsent(tenant, _ -> new Holding());
+        held.groups += groups;
+        held.members += members;
+        held.bytes += bytes;
+        if (held.groups == 0 && held.bytes == 0) {
+            byTenant.remove(tenant);
+        }
+        usedBytes = usedBytes + bytes;
+    }
+
+    void addUnloaded(int groups, long bytes) {
+        unloadedGroups = unloadedGroups + groups;
+        unloadedBytes += bytes;
+    }
+}

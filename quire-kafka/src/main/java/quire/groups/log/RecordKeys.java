@@ -1,0 +1,54 @@
+package quire.groups.log;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
+
+/** Every key is its record's type, then the group's id after its length, and then whatever the type adds. */
+public final class RecordKeys {
+    /** Not one of Kafka's types. Its record deletes all of the group's earlier ones. */
+    static final short WHOLE_GROUP = -1;
+
+    private static final int HEADER_BYTES = 2 * Short.BYTES;
+
+    private RecordKeys() {}
+
+    static short typeOf(byte[] key) {
+        return ByteBuffer.wrap(key).getShort();
+    }
+
+    static boolean isOffset(ByteBuffer key) {
+        return key.getShort(key.position()) == CoordinatorRecordType.OFFSET_COMMIT.id();
+    }
+
+    public static boolean isOffset(byte[] key) {
+        return isOffset(ByteBuffer.wrap(key));
+    }
+
+    public static String groupOf(byte[] key) {
+        return new String(key, HEADER_BYTES, groupBytes(key), UTF_8);
+    }
+
+    /** What tells the key from the group's others. It still begins with the type. */
+    static byte[] withoutGroup(byte[] key) {
+        int rest = HEADER_BYTES + groupBytes(key);
+        return ByteBuffer.allocate(Short.BYTES + key.length - rest)
+                .put(key, 0, Short.BYTES)
+                .put(key, rest, key.length - rest)
+                .array();
+    }
+
+    static byte[] ofWholeGroup(String groupId) {
+        byte[] id = groupId.getBytes(UTF_8);
+        return ByteBuffer.allocate(HEADER_BYTES + id.length)
+                .putShort(WHOLE_GROUP)
+                .putShort((short) id.length)
+                .put(id)
+                .array();
+    }
+
+    private static int groupBytes(byte[] key) {
+        return ByteBuffer.wrap(key).getShort(Short.BYTES);
+    }
+}

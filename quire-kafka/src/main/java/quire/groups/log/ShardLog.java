@@ -1,0 +1,289 @@
+package quire.groups.log;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import quire.broker.Broker;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.groups.limits.GroupMemory;
+import quire.model.Batches;
+import quire.model.Topic;
+
+/**
+ * A shard's partition, from when it is read until a write fails or this node stops leading it.
+ *
+ * <p>Each append names the offset that it must get, so none can overtake one that failed, and the partition always holds
+ * a prefix of what was written. The library counts its records in positions of its own, and so never notices the copies
+ * that compaction puts between them.
+ *
+ * <p>The scheduler's thread reads and writes; outcomes arrive on the engine thread.
+ */
+public final class ShardLog {
+    /** The position of the state that was read. Position 0 is the library's empty state. */
+    public static final long LOADED_POSITION = 1;
+
+    /** A log is compacted at this multiple of its live records, so copying adds at most half to what is written. */
+    private static final int GROWTH_FACTOR = 3;
+
+    private static final int SLACK_BYTES = 32 << 10;
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    private final Broker broker;
+    private final ShardReader reader;
+    private final GroupMemory memory;
+    private final ShardIndex index;
+    private final SharedConfirmation confirmations;
+    private final Runnable onFailure;
+    private final long startOffset;
+    private final CompletableFuture<Void> settled = new CompletableFuture<>();
+
+    private long position = LOADED_POSITION;
+    private long nextOffset;
+    private long logBytes;
+    /** A compaction that failed isn't tried again until the log has grown to this size. */
+    private long retryAtBytes;
+
+    /** Such records go at the first chance, since a deleted tenant's are to leave the disk. */
+    private boolean holdsUnwanted;
+
+    private boolean compacting;
+    private long committedPosition = LOADED_POSITION;
+    private CompletableFuture<Void> lastWrite = DONE;
+    private volatile LongConsumer onCommit = _ -> {};
+    private volatile boolean ended;
+    private int outstanding;
+
+    /** @param housekeeping runs reads and compaction on the scheduler's thread */
+    public ShardLog(
+            Broker broker,
+            LedJournal journal,
+            Topic topic,
+            int shard,
+            GroupMemory memory,
+            Executor housekeeping,
+            Runnable onFailure) {
+        this.broker = broker;
+        this.reader = new ShardReader(journal, topic, shard, housekeeping);
+        this.memory = memory;
+        this.confirmations = new SharedConfirmation(journal);
+        this.onFailure = onFailure;
+        // In this order: a trim follows its copy, so the end then includes the whole copy.
+        this.startOffset = journal.startOffset(topic.partitionId(shard));
+        this.nextOffset = journal.nextOffset(topic.partitionId(shard));
+        this.index = new ShardIndex(memory, startOffset);
+    }
+
+    public ShardIndex index() {
+        return index;
+    }
+
+    /** The journal's own time, which means the same to every later coordinator. */
+    public long nowMillis() {
+        return reader.journal().nowMillis();
+    }
+
+    /** The first step of loading. A key whose last value isn't {@code wanted} counts as deleted. */
+    public CompletableFuture<Void> buildIndex(BiPredicate<byte[], byte[]> wanted) {
+        return reader.readAll(startOffset, nextOffset, records -> {
+            throwIfEnded();
+            if (!memory.hasRoomToIndex()) {
+                throw new IllegalStateException("this node has no memory left to index it");
+            }
+            for (Record record : records) {
+                byte[] key = Utils.toArray(record.key());
+                logBytes += record.sizeInBytes();
+                if (record.hasValue() && wanted.test(key, Utils.toArray(record.value()))) {
+                    index.put(key, record.offset(), record.valueSize());
+                } else {
+                    holdsUnwanted |= record.hasValue();
+                    index.remove(key);
+                }
+            }
+            return DONE;
+        });
+    }
+
+    /** The second step. It gives the key and value of each live record of the groups that are to be loaded. */
+    public CompletableFuture<Void> replay(BiConsumer<byte[], byte[]> visitor) {
+        return reader.readAt(index.liveOffsets(true), nextOffset, records -> {
+            throwIfEnded();
+            for (Record record : records) {
+                byte[] key = Utils.toArray(record.key());
+                var group = index.find(RecordKeys.groupOf(key));
+                if (group != null && group.isLoaded() && index.isLive(key, record.offset())) {
+                    visitor.accept(key, Utils.toArray(record.value()));
+                }
+            }
+            return DONE;
+        });
+    }
+
+    /** The listener is given each position that commits. */
+    public void listen(LongConsumer listener) {
+        onCommit = listener;
+    }
+
+    /**
+     * Returns the position after these records, which the listener is given once they commit.
+     *
+     * @param whenSettled run once they have an outcome, unless this throws
+     */
+    public long append(MemoryRecords records, Runnable whenSettled) {
+        List<byte[]> batches = ShardBatches.ofWrite(records);
+        long endPosition =
+                position + batches.stream().mapToInt(Batches::recordCount).sum();
+        write(batches, () -> reportCommitted(endPosition)).whenComplete((_, _) -> whenSettled.run());
+        position = endPosition;
+        compactIfDue();
+        return endPosition;
+    }
+
+    /** Deletes a group that the library doesn't hold. The result completes on the engine thread. */
+    public CompletableFuture<Void> deleteUnloaded(String groupId) {
+        var record = new SimpleRecord(nowMillis(), RecordKeys.ofWholeGroup(groupId), null);
+        CompletableFuture<Void> committed = write(ShardBatches.ofIndependent(List.of(record)), () -> {});
+        compactIfDue();
+        return committed;
+    }
+
+    /**
+     * Copies the live records to the end, between other writes, and then drops all that was there before. A copy changes
+     * no value, so it may stop anywhere. The trim also waits for the writes that made other records needless.
+     */
+    public void compactIfDue() {
+        long dueBytes = holdsUnwanted ? 0 : GROWTH_FACTOR * index.liveBytes() + SLACK_BYTES;
+        if (compacting || logBytes <= Math.max(dueBytes, retryAtBytes)) {
+            return;
+        }
+        compacting = true;
+        long endOffset = nextOffset;
+        long oldBytes = logBytes;
+        lastWrite
+                .thenComposeAsync(
+                        _ -> reader.readAt(index.liveOffsets(false), endOffset, this::copy), reader.executor())
+                .thenComposeAsync(_ -> lastWrite.thenRun(this::throwIfEnded), reader.executor())
+                .thenCompose(_ -> reader.journal().trim(reader.topic(), reader.shard(), endOffset))
+                .whenCompleteAsync(
+                        (outcome, _) -> {
+                            compacting = false;
+                            holdsUnwanted &= outcome != Outcome.OK;
+                            logBytes -= outcome == Outcome.OK ? oldBytes : 0;
+                            retryAtBytes = outcome == Outcome.OK ? 0 : logBytes + SLACK_BYTES;
+                            if (!ended) {
+                                compactIfDue();
+                            }
+                        },
+                        reader.executor());
+    }
+
+    private CompletableFuture<Void> copy(List<Record> records) {
+        throwIfEnded();
+        List<SimpleRecord> live = records.stream()
+                .filter(record -> index.isLive(Utils.toArray(record.key()), record.offset()))
+                .map(SimpleRecord::new)
+                .toList();
+        return live.isEmpty() ? DONE : write(ShardBatches.ofIndependent(live), () -> {});
+    }
+
+    /** The result fails unless all the batches commit. Otherwise it completes after {@code whenCommitted} has run. */
+    private CompletableFuture<Void> write(List<byte[]> batches, Runnable whenCommitted) {
+        begin(batches.size());
+        CompletableFuture<Void> committed = new CompletableFuture<>();
+        for (byte[] batch : batches) {
+            boolean last = batch == batches.getLast();
+            long expectedOffset = nextOffset;
+            addToIndex(batch);
+            broker.append(reader.topic(), reader.shard(), batch, expectedOffset, result -> {
+                if (result.outcome() != Outcome.OK) {
+                    fail();
+                }
+                if (ended) {
+                    committed.completeExceptionally(Errors.NOT_COORDINATOR.exception());
+                } else if (last) {
+                    whenCommitted.run();
+                    committed.complete(null);
+                }
+                finish();
+            });
+        }
+        lastWrite = committed;
+        return committed;
+    }
+
+    private void reportCommitted(long endPosition) {
+        if (endPosition > committedPosition) {
+            committedPosition = endPosition;
+            onCommit.accept(endPosition);
+        }
+    }
+
+    private void addToIndex(byte[] batch) {
+        logBytes += batch.length;
+        for (Record record :
+                MemoryRecords.readableRecords(ByteBuffer.wrap(batch)).records()) {
+            byte[] key = Utils.toArray(record.key());
+            if (record.hasValue()) {
+                index.put(key, nextOffset, record.valueSize());
+            } else {
+                index.remove(key);
+            }
+            nextOffset++;
+        }
+    }
+
+    /** True if, at some time after the call, this log still held all that any coordinator had acknowledged. Any thread. */
+    public CompletableFuture<Boolean> confirm() {
+        return confirmations.next().thenApply(led -> led && !ended);
+    }
+
+    /** Gives the shard up, to be read afresh. Any thread. */
+    public void fail() {
+        if (!ended) {
+            ended = true;
+            onFailure.run();
+        }
+    }
+
+    /** Refuses further writes, and frees the index. The result completes when the earlier ones have their outcomes. */
+    public synchronized CompletableFuture<Void> end() {
+        ended = true;
+        index.release();
+        settleIfDone();
+        return settled;
+    }
+
+    public void throwIfEnded() {
+        if (ended) {
+            throw new CancellationException("the shard has been given up");
+        }
+    }
+
+    private synchronized void begin(int appends) {
+        if (ended) {
+            throw Errors.NOT_COORDINATOR.exception();
+        }
+        outstanding += appends;
+    }
+
+    private synchronized void finish() {
+        outstanding--;
+        settleIfDone();
+    }
+
+    private void settleIfDone() {
+        if (ended && outstanding == 0) {
+            settled.complete(null);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package quire.groups.log;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import quire.broker.LedJournal;
+import quire.model.Batches;
+import quire.model.CommittedBatch;
+import quire.model.Topic;
+
+/**
+ * Reads a shard's partition a piece at a time, each once the last has been dealt with. A read fails if the data is
+ * damaged, or is trimmed meanwhile by a compaction that an earlier coordinator began.
+ */
+record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor) {
+    /** A few milliseconds of the coordinator's thread. */
+    private static final int PIECE_BYTES = 256 << 10;
+
+    interface Visitor extends Function<List<Record>, CompletableFuture<?>> {}
+
+    CompletableFuture<Void> readAll(long startOffset, long endOffset, Visitor visitor) {
+        return readFrom(startOffset, endOffset, LongUnaryOperator.identity(), visitor);
+    }
+
+    /** Visits the records at these sorted offsets, and may visit others between them. */
+    CompletableFuture<Void> readAt(long[] offsets, long endOffset, Visitor visitor) {
+        LongUnaryOperator nextWanted = offset -> {
+            int found = Arrays.binarySearch(offsets, offset);
+            int next = found < 0 ? -found - 1 : found;
+            return next < offsets.length ? offsets[next] : endOffset;
+        };
+        return readFrom(0, endOffset, nextWanted, visitor);
+    }
+
+    private CompletableFuture<Void> readFrom(long from, long endOffset, LongUnaryOperator nextWanted, Visitor visitor) {
+        long offset = nextWanted.applyAsLong(from);
+        if (offset >= endOffset) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return journal.read(topic, shard, offset, PIECE_BYTES)
+                .thenComposeAsync(
+                        batches -> {
+                            List<Record> records = recordsOf(batches, offset, endOffset);
+                            long next = batches.getLast().endOffset();
+                            return visitor.apply(records)
+                                    .thenCompose(_ -> readFrom(next, endOffset, nextWanted, visitor));
+                        },
+                        executor);
+    }
+
+    private static List<Record> recordsOf(List<CommittedBatch> batches, long from, long endOffset) {
+        if (batches.isEmpty()) {
+            throw new IllegalStateException("offset " + from + " is no longer retained");
+        }
+        List<Record> records = new ArrayList<>();
+        long offset = from;
+        for (CommittedBatch batch : batches) {
+            if (Batches.baseOffset(batch.bytes()) > offset) {
+                throw new IllegalStateException("offset " + offset + " is missing");
+            }
+            if (offset < endOffset) {
+                MemoryRecords.readableRecords(ByteBuffer.wrap(batch.bytes()))
+                        .records()
+                        .forEach(records::add);
+            }
+            offset = batch.endOffset();
+        }
+        return records;
+    }
+}

@@ -1,0 +1,226 @@
+package quire.groups.scheduling;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorEventProcessor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.Quota;
+import quire.model.Topic;
+
+/**
+ * The coordinator's one thread. Each tenant's tasks run in the order given, and tenants take equal turns.
+ *
+ * <p>The library's events don't say whose they are. So it is only ever called from within a task, and the events that
+ * it makes then run as part of that task. Those from other threads report commits, and go before everything else.
+ */
+public final class FairScheduler implements CoordinatorEventProcessor {
+    private static final Logger LOG = LoggerFactory.getLogger(FairScheduler.class);
+    private static final int MAX_WAITING_TASKS = 20_000;
+
+    /** A tenant with quotas gets a third of the thread at most, even when nobody else wants it. */
+    private static final int TIME_FACTOR = 3;
+
+    private final ToLongFunction<String> logBytesPerSecond;
+    private final Thread thread =
+            Thread.ofPlatform().name("quire-groups-events").daemon().unstarted(this::work);
+    private final Map<String, Lane> lanes = new HashMap<>();
+    private final Deque<Lane> rotation = new ArrayDeque<>();
+    private final Queue<Lane> retiring = new ArrayDeque<>();
+    private final Queue<CoordinatorEvent> reports = new ArrayDeque<>();
+    private boolean closed;
+
+    // These belong to the thread.
+    private final Queue<CoordinatorEvent> followUps = new ArrayDeque<>();
+    private @Nullable Lane current;
+    private long sleepNanos;
+
+    /** @param logBytesPerSecond for a tenant. {@link Quota#UNLIMITED} leaves it unpaced. */
+    public FairScheduler(ToLongFunction<String> logBytesPerSecond) {
+        this.logBytesPerSecond = logBytesPerSecond;
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    /** For work that is bounded by other means, and can't be refused. */
+    public Executor laneOf(String tenant) {
+        return task -> submit(tenant, task, Integer.MAX_VALUE);
+    }
+
+    /** For loading and compacting shards, which take their turns like one more tenant. */
+    public Executor housekeeping() {
+        return laneOf(Topic.GROUPS);
+    }
+
+    /** False if the tenant has too much waiting already. */
+    public boolean trySubmit(String tenant, Runnable task) {
+        return submit(tenant, task, MAX_WAITING_TASKS);
+    }
+
+    private boolean submit(String tenant, Runnable task, int maxWaiting) {
+        synchronized (this) {
+            Lane lane = lanes.computeIfAbsent(tenant, _ -> new Lane(tenant, System.nanoTime()));
+            if (closed || lane.tasks.size() >= maxWaiting) {
+                return false;
+            }
+            lane.tasks.add(task);
+            if (!lane.isInRotation) {
+                lane.isInRotation = true;
+                rotation.addLast(lane);
+            }
+        }
+        LockSupport.unpark(thread);
+        return true;
+    }
+
+    /** Charges a write to the running task's tenant. The result must be run, on any thread, once it has an outcome. */
+    public Runnable chargeWrite(int bytes) {
+        Lane lane = current;
+        if (lane == null) {
+            return () -> {};
+        }
+        long rate = logBytesPerSecond.applyAsLong(lane.tenant);
+        synchronized (this) {
+            lane.uncommittedBytes += bytes;
+            lane.owe(rate == Quota.UNLIMITED ? 0 : TimeUnit.SECONDS.toNanos(bytes) / rate, System.nanoTime());
+        }
+        return () -> {
+            synchronized (this) {
+                lane.uncommittedBytes -= bytes;
+            }
+            LockSupport.unpark(thread);
+        };
+    }
+
+    /** Lets a task see the effect of what it has asked of the library so far. */
+    public void runEvents() {
+        for (CoordinatorEvent event = followUps.poll(); event != null; event = followUps.poll()) {
+            event.run();
+        }
+    }
+
+    @Override
+    public void enqueueFirst(CoordinatorEvent event) {
+        enqueueLast(event);
+    }
+
+    @Override
+    public void enqueueLast(CoordinatorEvent event) {
+        if (Thread.currentThread() == thread) {
+            followUps.add(event);
+            return;
+        }
+        synchronized (this) {
+            if (closed) {
+                throw new RejectedExecutionException("the coordinator has shut down");
+            }
+            reports.add(event);
+        }
+        LockSupport.unpark(thread);
+    }
+
+    private void work() {
+        while (takeReports()) {
+            runLogged(() -> {});
+            Runnable task = nextTask();
+            if (task != null) {
+                long startNanos = System.nanoTime();
+                runLogged(task);
+                finishTask(System.nanoTime() - startNanos);
+            } else {
+                LockSupport.parkNanos(sleepNanos);
+            }
+        }
+        followUps.forEach(event -> event.complete(Errors.NOT_COORDINATOR.exception()));
+    }
+
+    private void runLogged(Runnable task) {
+        try {
+            task.run();
+            runEvents();
+        } catch (RuntimeException | LinkageError | StackOverflowError e) {
+            LOG.error("Consumer groups on this node may be unavailable after an unexpected failure", e);
+        }
+    }
+
+    /** False once closed. */
+    private synchronized boolean takeReports() {
+        followUps.addAll(reports);
+        reports.clear();
+        return !closed;
+    }
+
+    /** Leaves the task's lane at the head of the rotation. If there is none, it sets how long to sleep. */
+    private synchronized @Nullable Runnable nextTask() {
+        long now = System.nanoTime();
+        forgetIdleLanes(now);
+        sleepNanos = Long.MAX_VALUE;
+        for (int held = 0; held < rotation.size(); rotation.addLast(rotation.removeFirst())) {
+            Lane lane = rotation.getFirst();
+            long delayNanos = lane.delayNanos(now);
+            if (delayNanos > 0) {
+                sleepNanos = Math.min(sleepNanos, delayNanos);
+                held++;
+            } else if (lane.overrunNanos >= Lane.TURN_NANOS) {
+                lane.overrunNanos -= Lane.TURN_NANOS;
+                held = 0;
+            } else {
+                current = lane;
+                return lane.tasks.remove();
+            }
+        }
+        return null;
+    }
+
+    private synchronized void finishTask(long nanos) {
+        current = null;
+        Lane lane = rotation.getFirst();
+        if (logBytesPerSecond.applyAsLong(lane.tenant) != Quota.UNLIMITED) {
+            lane.owe(TIME_FACTOR * nanos, System.nanoTime());
+        }
+        lane.overrunNanos += nanos;
+        if (lane.tasks.isEmpty()) {
+            rotation.removeFirst();
+            lane.isInRotation = false;
+            lane.overrunNanos = 0;
+            if (!lane.isRetiring) {
+                lane.isRetiring = true;
+                retiring.add(lane);
+            }
+        }
+    }
+
+    /** More for each task than it can add, so idle tenants leave nothing behind, and need no timer. */
+    private void forgetIdleLanes(long nowNanos) {
+        for (int left = Math.min(retiring.size(), 4); left > 0; left--) {
+            Lane lane = retiring.remove();
+            if (lane.isForgettable(nowNanos)) {
+                lanes.remove(lane.tenant);
+            } else {
+                retiring.add(lane);
+            }
+        }
+    }
+
+    @Override
+    public void close() throws InterruptedException {
+        synchronized (this) {
+            closed = true;
+        }
+        LockSupport.unpark(thread);
+        thread.join(2000);
+    }
+}

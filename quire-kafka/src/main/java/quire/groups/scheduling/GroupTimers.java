@@ -1,0 +1,159 @@
+package quire.groups.scheduling;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorTimer;
+import org.apache.kafka.server.util.timer.Timer;
+import org.apache.kafka.server.util.timer.TimerTask;
+import org.jspecify.annotations.Nullable;
+import quire.groups.limits.Footprint;
+import quire.groups.limits.GroupMemory;
+
+/**
+ * One shard's timers. Each is charged to its group's tenant, since the library leaves some running for members that
+ * have gone, and fires in that tenant's turn, since thousands can be due at once. For the scheduler's thread.
+ */
+public final class GroupTimers implements CoordinatorTimer<CoordinatorRecord> {
+    private static final long RETRY_MILLIS = 500;
+    private static final List<String> KINDS =
+            List.of("heartbeat-", "session-timeout-", "rebalance-timeout-", "join-", "sync-");
+
+    private final Timer wheel;
+    private final GroupMemory memory;
+    private final GroupWork work;
+    private final Function<String, @Nullable String> groupOfKey;
+    private final Map<String, Timeout> byKey = new HashMap<>();
+    private boolean closed;
+
+    public GroupTimers(Timer wheel, GroupMemory memory, GroupWork work, Function<String, @Nullable String> groupOfKey) {
+        this.wheel = wheel;
+        this.memory = memory;
+        this.work = work;
+        this.groupOfKey = groupOfKey;
+    }
+
+    /** A key is its kind, a group's id and perhaps a member's, joined by dashes. Null if it is for the whole shard. */
+    public static @Nullable String groupNamedIn(String key, Predicate<String> isGroup) {
+        for (String kind : KINDS) {
+            if (key.startsWith(kind)) {
+                for (int end = key.length(); end >= kind.length(); end = key.lastIndexOf('-', end - 1)) {
+                    if (isGroup.test(key.substring(kind.length(), end))) {
+                        return key.substring(kind.length(), end);
+                    }
+                }
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public void schedule(
+            String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+        schedule(key, delay, unit, retry, RETRY_MILLIS, operation);
+    }
+
+    @Override
+    public void schedule(
+            String key,
+            long delay,
+            TimeUnit unit,
+            boolean retry,
+            long retryMillis,
+            TimeoutOperation<CoordinatorRecord> operation) {
+        if (closed) {
+            return;
+        }
+        Timeout previous = byKey.get(key);
+        String groupId = previous == null ? groupOfKey.apply(key) : previous.groupId;
+        Timeout timeout = new Timeout(key, groupId, unit.toMillis(delay), retry ? retryMillis : -1, operation);
+        byKey.put(key, timeout);
+        if (previous == null) {
+            timeout.charge(1);
+        } else {
+            previous.cancel();
+        }
+        wheel.add(timeout);
+    }
+
+    @Override
+    public void scheduleIfAbsent(
+            String key, long delay, TimeUnit unit, boolean retry, TimeoutOperation<CoordinatorRecord> operation) {
+        if (!isScheduled(key)) {
+            schedule(key, delay, unit, retry, operation);
+        }
+    }
+
+    @Override
+    public void cancel(String key) {
+        Timeout timeout = byKey.remove(key);
+        if (timeout != null) {
+            timeout.cancel();
+            timeout.charge(-1);
+        }
+    }
+
+    @Override
+    public boolean isScheduled(String key) {
+        return byKey.containsKey(key);
+    }
+
+    public void close() {
+        closed = true;
+        List.copyOf(byKey.keySet()).forEach(this::cancel);
+    }
+
+    private final class Timeout extends TimerTask {
+        private final String key;
+        private final @Nullable String groupId;
+        /** Negative if it is not to be tried again. */
+        private final long retryMillis;
+
+        private final TimeoutOperation<CoordinatorRecord> operation;
+        private boolean fired;
+
+        Timeout(
+                String key,
+                @Nullable String groupId,
+                long delayMillis,
+                long retryMillis,
+                TimeoutOperation<CoordinatorRecord> operation) {
+            super(delayMillis);
+            this.key = key;
+            this.groupId = groupId;
+            this.retryMillis = retryMillis;
+            this.operation = operation;
+        }
+
+        void charge(int sign) {
+            if (groupId != null) {
+                memory.charge(groupId, sign * Footprint.ofTimer(key));
+            }
+        }
+
+        @Override
+        public void run() {
+            work.write(groupId, this::fire, this::retry);
+        }
+
+        private CoordinatorResult<Void, CoordinatorRecord> fire() {
+            if (!byKey.remove(key, this)) {
+                return new CoordinatorResult<>(List.of());
+            }
+            charge(-1);
+            fired = true;
+            return operation.generateRecords();
+        }
+
+        private void retry() {
+            if (fired && retryMillis >= 0 && !isScheduled(key)) {
+                schedule(key, retryMillis, TimeUnit.MILLISECONDS, true, retryMillis, operation);
+            }
+        }
+    }
+}

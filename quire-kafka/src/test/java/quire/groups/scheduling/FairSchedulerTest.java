@@ -1,0 +1,62 @@
+package quire.groups.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.model.Quota;
+
+class FairSchedulerTest {
+    private final FairScheduler scheduler = new FairScheduler(tenant -> tenant.equals("paced") ? 1 : Quota.UNLIMITED);
+    private final List<String> done = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void close() throws InterruptedException {
+        scheduler.close();
+    }
+
+    private CompletableFuture<Void> run(String tenant, Runnable task) {
+        return CompletableFuture.runAsync(task, scheduler.laneOf(tenant));
+    }
+
+    @Test
+    void aQuietTenantWaitsForOneLongTaskAndNotForTheQueueBehindIt() {
+        List<CompletableFuture<Void>> busy = IntStream.range(0, 5)
+                .mapToObj(i -> run("busy", () -> {
+                    long end = System.nanoTime() + 2 * Lane.TURN_NANOS;
+                    while (System.nanoTime() - end < 0) {
+                        Thread.onSpinWait();
+                    }
+                    done.add("busy" + i);
+                }))
+                .toList();
+        run("quiet", () -> done.add("quiet"));
+
+        scheduler.start();
+
+        busy.getLast().join();
+        assertThat(done).containsExactly("busy0", "quiet", "busy1", "busy2", "busy3", "busy4");
+    }
+
+    @Test
+    void aTenantsQueueIsBoundedAndFillsNobodyElses() {
+        assertThat(IntStream.range(0, 30_000).filter(_ -> scheduler.trySubmit("busy", () -> {})))
+                .hasSize(20_000);
+        assertThat(scheduler.trySubmit("quiet", () -> {})).isTrue();
+    }
+
+    @Test
+    void aTenantThatHasWrittenAheadOfItsRateWaitsAlone() {
+        scheduler.start();
+        run("paced", () -> scheduler.chargeWrite(1000).run()).join();
+
+        CompletableFuture<Void> next = run("paced", () -> {});
+        run("quiet", () -> {}).join();
+
+        assertThat(next).isNotDone();
+    }
+}
