@@ -16,6 +16,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 ## The controller
 
 - [controller-vote-gate](controller-vote-gate.md): a controller may not trust its own disk
+- [metadata-that-goes-back](metadata-that-goes-back.md): noticing it, and never using an id twice even when nobody does
+- [two-nodes-with-one-id](two-nodes-with-one-id.md): the running node is asked, since only it can prove that it lives
 - [controller-transport](controller-transport.md): Ratis over plain sockets, and how a lost leader is noticed
 - [admin-receipts](admin-receipts.md): admin requests that arrive twice
 - [reusing-a-topic-name](reusing-a-topic-name.md): when a deleted topic's name may be given out again

@@ -54,11 +54,11 @@ doesn't help, since the old copy may hold one. The same holds for two of three a
 set ahead of time, as journals do with their in-sync sets, would help when C has been down for a while, but then A's
 death just as C resumes would stop a quorum that plain Raft keeps. We run five instead.
 
-When all voters are present the best log wins, even if most disks are bad, as waiting can't find a better one. If *no*
-disk is whole and any node remembers the cluster, they wait for the operator.
+When all voters are present the best log wins, as long as most disks have lost nothing that they know of. At first one whole
+disk was enough, since waiting can't find a better log. That let [metadata go back](metadata-that-goes-back.md) unnoticed.
 
-**Accepting loss** excuses only the starts that are waiting at that moment, and still needs a majority. It skips 1,000
-terms, so that the forced history outranks what the absent voters hold. One of those that had applied a lost entry sees a
+**Accepting loss** excuses only the starts that are waiting at that moment, and still needs a majority. Its terms jump far
+ahead, so that the forced history outranks what the absent voters hold. One of those that had applied a lost entry sees a
 later term at an index that it had committed, sets its files aside and is rebuilt.
 
 ## Reads

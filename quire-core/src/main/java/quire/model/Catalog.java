@@ -34,6 +34,7 @@ public final class Catalog {
     private volatile int partitionCount;
     private volatile long firstProducerIdAfterRebirths;
     private long revision;
+    private long deletions;
 
     public Tenants tenants() {
         return tenants;
@@ -77,9 +78,13 @@ public final class Catalog {
         return topicNumber < nextTopicNumber && topic(topicNumber) == null;
     }
 
-    /** Rises with each deletion of a topic. For the writing thread only. */
+    /** Rises with each deletion of a topic, and with each loss of metadata, which forgets some. For the writing thread only. */
     public long deletions() {
-        return nextTopicNumber - 1 - byNumber.size();
+        return deletions;
+    }
+
+    void countDeletions(long count) {
+        deletions += count;
     }
 
     public long nextTopicNumber() {
@@ -152,7 +157,10 @@ public final class Catalog {
     }
 
     void write(ByteWriter out) {
-        out.int64(nextTopicNumber).list(topics(), Topic::write).list(deletedNameHashes, (hash, o) -> o.int32(hash));
+        out.int64(nextTopicNumber)
+                .int64(deletions)
+                .list(topics(), Topic::write)
+                .list(deletedNameHashes, (hash, o) -> o.int32(hash));
         tenants.write(out);
     }
 
@@ -160,12 +168,14 @@ public final class Catalog {
     void writeOutline(ByteWriter out) {
         Catalog empty = new Catalog();
         empty.nextTopicNumber = nextTopicNumber;
+        empty.deletions = deletions;
         empty.write(out);
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
     void advanceTo(ByteReader in, CatalogImage.Rows leftOut, ClusterState.Observer observer) {
         long next = in.int64();
+        long deleted = in.int64();
         List<Topic> topics = Stream.concat(in.list(Topic::read).stream(), leftOut.topics().stream())
                 .toList();
         List<Integer> deletedNames = in.list(ByteReader::int32);
@@ -190,6 +200,7 @@ public final class Catalog {
             }
         }
         nextTopicNumber = next;
+        deletions = deleted;
         deletedNameHashes.clear();
         deletedNameHashes.addAll(deletedNames);
     }

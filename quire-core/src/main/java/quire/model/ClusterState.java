@@ -87,12 +87,19 @@ public final class ClusterState {
                     catalog.skipNumbersBelow(begun.nextTopicNumber());
                     nextProducerId = begun.nextProducerId();
                 }
-                case Change.BeginEra(Lineage.Era era) -> lineage = lineage.with(era);
+                case Change.BeginEra(Lineage.Era era) -> {
+                    lineage = lineage.with(era);
+                    // So many that the count is above any that the lost history reached.
+                    catalog.countDeletions(era.number());
+                }
                 case Change.PutTopic(Topic topic) -> {
                     observer.topicChanged(catalog.put(topic), topic);
                     catalog.skipNumbersBelow(topic.lastNumber() + 1);
                 }
-                case Change.RemoveTopic(long number) -> observer.topicChanged(catalog.remove(number), null);
+                case Change.RemoveTopic(long number) -> {
+                    catalog.countDeletions(1);
+                    observer.topicChanged(catalog.remove(number), null);
+                }
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
                 case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);

@@ -44,7 +44,9 @@ final class DataFolder {
     }
 
     private static boolean isOfANode(Path folder) {
-        return Files.exists(folder.resolve("store/lock")) || Files.exists(folder.resolve("controller/voter"));
+        // A backup may have left the lock out.
+        String[] stored = folder.resolve("store").toFile().list((_, name) -> name.matches("lock|\\p{XDigit}{16}-.*"));
+        return (stored != null && stored.length > 0) || Files.exists(folder.resolve("controller/voter"));
     }
 
     /** A first start may have ended just after it made the store's folder. */

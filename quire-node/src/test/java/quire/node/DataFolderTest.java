@@ -29,7 +29,14 @@ class DataFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"lost+found/#12", "catalog.cache", "store/lock", "controller/voter"})
+    @ValueSource(
+            strings = {
+                "lost+found/#12",
+                "catalog.cache",
+                "store/lock",
+                "store/0000000000000000-a.checkpoint",
+                "controller/voter"
+            })
     void aFreshFileSystemOrWhatIsLeftOfANodeWillDo(String file) throws IOException {
         create(file);
         assertThatCode(() -> DataFolder.check(data)).doesNotThrowAnyException();

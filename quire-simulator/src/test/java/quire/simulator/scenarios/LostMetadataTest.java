@@ -52,7 +52,9 @@ class LostMetadataTest {
         SimulatedPartition fresh = cluster.createPartition("bob.inbox");
         assertThat(fresh.id()).isGreaterThan(lost.id());
         assertThat(fresh.consumeAll()).isEmpty();
-        assertThat(cluster.node(4).lastWords()).contains(onlyTheStoresKnow ? "" : "start it again");
+        if (!onlyTheStoresKnow) {
+            assertThat(cluster.node(4).lastWords()).contains("start it again");
+        }
         assertEveryJournalTakesWrites();
     }
 
@@ -192,6 +194,19 @@ class LostMetadataTest {
             cluster.runFor(ofSeconds(1).dividedBy(20));
             assertThat(cluster.node(4).broker().status().notReady()).noneMatch(reason -> reason.contains("gone back"));
         }
+    }
+
+    /** Every node sweeps its disk after a deletion. */
+    @Test
+    void numbersThatAreSkippedOrSpentOnGrowthAreNotTakenForDeletedTopics() {
+        SimulatedPartition orders = cluster.createPartition("orders");
+        cluster.deposeController();
+        growByOne(orders);
+        cluster.node(4).restart();
+        settle();
+
+        assertThat(cluster.nodes())
+                .allMatch(node -> node.broker().cluster().catalog().deletions() == 0);
     }
 
     static LongStream seeds() {

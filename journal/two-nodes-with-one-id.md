@@ -1,0 +1,12 @@
+# Two nodes with one id
+
+A second process with a running node's id waited in silence, took over at the real one's next restart, and locked it out.
+
+The controller can't just refuse whoever claims the id of a node that it lists as running: a node that has been dead for a
+second is still listed, and its replacement must get in. Tying the id to a disk or an address would need a command for every
+replacement. So a voter that hears such a claim asks the listed node, and refuses the claimant only if that node answers,
+is in touch with the controller and isn't stopping. The question is also how the real node learns of it, for its log and `status`.
+
+Exiting is not enough, because the service file starts the duplicate again every second. Voters remember the refused address,
+and keep the id from it until the real node has been gone for 20 s. They all do so, rather than the active controller alone,
+because the real node may be that controller. None of this is needed for safety, which rests on incarnations.
