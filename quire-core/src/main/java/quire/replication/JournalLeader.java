@@ -75,9 +75,16 @@ public final class JournalLeader {
             own.round++;
         }
         for (FollowerFeed feed : feeds.values()) {
-            feed.sendNews(
-                    own.round, !feed.progress.isDiskFull() || inSync.awaited().contains(feed.progress.member));
+            feed.sendNews(own.round, takesEntries(feed.progress));
         }
+    }
+
+    /** A full disk still has room for consumer groups, whose journal mustn't stop for want of a second replica. */
+    private boolean takesEntries(Progress follower) {
+        return !follower.isDiskFull()
+                || inSync.awaited().contains(follower.member)
+                || (follower.headroom != Headroom.EXHAUSTED
+                        && topology.inSyncNodes(inSync.row()).size() < JournalRow.MIN_COPIES);
     }
 
     /** A later row of the same epoch, or news of nodes. */

@@ -53,7 +53,7 @@ final class MembershipApis {
 
     private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
         if (coordinator.isOutOfSpace(request.groupId())) {
-            return CompletableFuture.failedFuture(Errors.KAFKA_STORAGE_ERROR.exception());
+            return refuseForDiskSpace();
         }
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         // The answer can take minutes, so what waits for it holds on to nothing of the request but this.
@@ -97,6 +97,11 @@ final class MembershipApis {
                         .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
     }
 
+    /** Not KAFKA_STORAGE_ERROR, which librdkafka retries without a word to the application. */
+    private static <T> CompletableFuture<T> refuseForDiskSpace() {
+        return CompletableFuture.failedFuture(Errors.UNKNOWN_SERVER_ERROR.exception("The cluster's disks are full."));
+    }
+
     /** Clients don't expect to hear of loading from SyncGroup or Heartbeat, and Java's would give up. */
     private static short unlessLoading(short errorCode, Errors instead) {
         return errorCode == Errors.COORDINATOR_LOAD_IN_PROGRESS.code() ? instead.code() : errorCode;
@@ -117,8 +122,7 @@ final class MembershipApis {
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> consumerHeartbeat(
             RequestContext context, ConsumerGroupHeartbeatRequestData request) {
         if (request.memberEpoch() == 0 && coordinator.isOutOfSpace(request.groupId())) {
-            return CompletableFuture.failedFuture(
-                    Errors.KAFKA_STORAGE_ERROR.exception("The cluster's disks are full."));
+            return refuseForDiskSpace();
         }
         return coordinator
                 .ask(

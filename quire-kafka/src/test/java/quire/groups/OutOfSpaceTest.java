@@ -5,7 +5,7 @@ import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
 
 import java.util.List;
-import org.apache.kafka.common.errors.KafkaStorageException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -25,7 +25,9 @@ class OutOfSpaceTest {
             for (ApiMessage join : List.of(
                     new JoinGroupRequestData().setGroupId(GROUP),
                     new ConsumerGroupHeartbeatRequestData().setGroupId(GROUP))) {
-                assertThat(groups.send(join, 1).exceptionNow()).isInstanceOf(KafkaStorageException.class);
+                assertThat(groups.send(join, 1).exceptionNow())
+                        .isInstanceOf(UnknownServerException.class)
+                        .hasMessageContaining("disks are full");
             }
             assertThat(groups.committedOffset()).isEqualTo(5);
 

@@ -45,11 +45,16 @@ class ErasureTest {
 
     @Test
     void aDeletedTenantsMessagesLeaveIdleDisksAndThenTheDisksRest() {
+        // The last of the three journals, whose creation is written to the disks.
+        cluster.createPartition("acme.unused");
         cluster.administer(new TenantCommand.Delete("leaver", true));
         cluster.runFor(DEADLINE);
         assertErasedEverywhere();
 
         var changes = cluster.nodes().stream().map(SimulatedNode::diskChanges).toList();
+        cluster.deposeController();
+        cluster.runFor(ofSeconds(5));
+        cluster.createPartition("acme.new");
         cluster.runFor(DEADLINE);
         assertThat(cluster.nodes()).map(SimulatedNode::diskChanges).isEqualTo(changes);
     }

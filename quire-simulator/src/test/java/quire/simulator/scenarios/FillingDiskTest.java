@@ -88,6 +88,22 @@ class FillingDiskTest {
     }
 
     @Test
+    void groupsOutliveANodeThoughTheOnlyOtherReplicaHadBeenLeftOutForItsFullDisk() {
+        SimulatedNode leftOut = groups.followers().getFirst();
+        SimulatedNode lost = groups.followers().getLast();
+        leftOut.fillDisk(12_000);
+        cluster.runFor(ofSeconds(1));
+        groups.fill(1);
+        groups.awaitInSync(groups.leader(), lost);
+        groups.fill(1);
+        groups.leader().fillDisk(12_000);
+        lost.kill();
+
+        groups.awaitInSync(groups.leader(), leftOut);
+        groups.fill(1);
+    }
+
+    @Test
     void groupsWriteWhenNoTenantMayAndStopBeforeRetentionHasNoRoomToWorkIn() {
         hoard.fill(100);
         cluster.nodes().forEach(node -> node.fillDisk(12_000));
