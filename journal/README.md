@@ -20,6 +20,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [two-nodes-with-one-id](two-nodes-with-one-id.md): the running node is asked, since only it can prove that it lives
 - [controller-transport](controller-transport.md): Ratis over plain sockets, and how a lost leader is noticed
 - [admin-receipts](admin-receipts.md): admin requests that arrive twice
+- [bounding-admin-work](bounding-admin-work.md): one small request could depose every controller in turn
 - [reusing-a-topic-name](reusing-a-topic-name.md): when a deleted topic's name may be given out again
 
 ## Storage
@@ -29,6 +30,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [reusing-segments](reusing-segments.md): what even traffic really cost, and reuse and direct I/O in thirty nodes
 - [index-runs-or-rocksdb](index-runs-or-rocksdb.md): why the index is our own
 - [finding-dead-bytes](finding-dead-bytes.md): knowing how live a file is without scanning partitions
+- [erasing-deleted-topics](erasing-deleted-topics.md): a deadline for a deleted topic's messages to leave the disks
+- [sharing-the-last-of-a-disk](sharing-the-last-of-a-disk.md): who is refused first as the disks fill
 - [pacing-backlog-reads](pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel
 
 ## Clients, groups and tenants
@@ -48,6 +51,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
 - [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
 - [tenant-isolation](tenant-isolation.md): keeping tenants apart on every API
+- [stored-bytes-for-the-cluster](stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
 - [cost-of-security](cost-of-security.md): what TLS and logins cost
 

@@ -7,7 +7,7 @@
  * <p>Start at {@code Engine}. Its {@code Journals} are each a {@code HostedJournal}, in one of two roles.
  *
  * <pre>
- * leading      Leadership, WritePath, Window, Retention; LeadershipView and BacklogReads for readers
+ * leading      Leadership, WritePath, Window, SpaceAdmission, Retention; LeadershipView and BacklogReads for readers
  * following    Following, CatchUp
  * either       Repairs, RangePuller and CopySource, for copying between replicas
  * controller   MetadataFeed, Heartbeat, AdminCalls, ProducerIds

@@ -1,0 +1,21 @@
+# Erasing deleted topics
+
+**Problem.** Files are rewritten when enough of them is dead. A small tenant's messages lie among many that are kept, so they
+were still on the disks 13 minutes after its deletion, and nothing would ever have had to remove them.
+
+**Options.** Only the last was built.
+
+- *A key for each tenant, destroyed at deletion.* Every byte would be encrypted and decrypted, for the sake of a rare event.
+- *Zeroing the records in place.* Files would no longer be immutable, and a zeroed record looks like damage.
+- *A sweep after deletions*, which reads the tables of contents and splits the files that hold a deleted topic's batch.
+  Splitting is already safe against crashes. Spares and the ends of reused files have no table of contents, so they all go.
+
+**What starts one.** The catalog counts deletions, and the store remembers the count that it has dealt with, in a file's name.
+That covers a node that was down, and replicas that have moved away. The count was first worked out from the next topic number,
+which stopped being right when those numbers began to jump at each new controller.
+
+**The price.** A tenant that deletes a written topic every minute has every node give up its spares that often, and rewrite its
+newest segments. The rewriting is capped at 32 MiB a second, which is why the deadline grows with the store. We measured
+this only at 5 MB a second, where a quiet tenant's p99 stayed at 16 ms, and with topics that were never written to.
+
+On three small real nodes, a deleted topic's text was in no file after 11 s.
