@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.ApiHandler;
 import quire.kafka.KafkaConfig;
 import quire.kafka.RequestContext;
@@ -52,6 +53,7 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
 
     private CompletableFuture<AlterConfigsResponseData> replace(
             RequestContext context, AlterConfigsRequestData request) {
+        var repeats = new Repeats<>(request.resources(), each -> each.resourceType() + " " + each.resourceName());
         var response = new AlterConfigsResponseData();
         Commands.Plan plan = (commands, topics) -> {
             for (var resource : request.resources()) {
@@ -60,7 +62,7 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
                         .setResourceName(resource.resourceName());
                 response.responses().add(result);
                 commands.add(
-                        () -> replacement(topicFor(resource.resourceType(), resource.resourceName(), topics), resource),
+                        () -> replacement(repeats.requireOnce(resource), topics),
                         error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
             }
         };
@@ -68,7 +70,12 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
                 .thenApply(_ -> response);
     }
 
-    private static AdminCommand replacement(Topic topic, AlterConfigsRequestData.AlterConfigsResource resource) {
+    private static AdminCommand replacement(
+            AlterConfigsRequestData.AlterConfigsResource resource, SyncedTopics topics) {
+        Topic topic = topicFor(resource.resourceType(), resource.resourceName(), topics);
+        var repeats = new Repeats<>(resource.configs(), AlterConfigsRequestData.AlterableConfig::name);
+        resource.configs()
+                .forEach(setting -> requireValue(repeats.requireOnce(setting).value()));
         Map<String, String> set = new HashMap<>();
         resource.configs().forEach(setting -> TopicSettings.put(set, setting.name(), setting.value()));
         List<String> unset = TopicSettings.ALL.stream()
@@ -80,6 +87,7 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
 
     private CompletableFuture<IncrementalAlterConfigsResponseData> amend(
             RequestContext context, IncrementalAlterConfigsRequestData request) {
+        var repeats = new Repeats<>(request.resources(), each -> each.resourceType() + " " + each.resourceName());
         var response = new IncrementalAlterConfigsResponseData();
         Commands.Plan plan = (commands, topics) -> {
             for (var resource : request.resources()) {
@@ -88,7 +96,7 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
                         .setResourceName(resource.resourceName());
                 response.responses().add(result);
                 commands.add(
-                        () -> amendment(topicFor(resource.resourceType(), resource.resourceName(), topics), resource),
+                        () -> amendment(repeats.requireOnce(resource), topics),
                         error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
             }
         };
@@ -97,14 +105,18 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
     }
 
     private static AdminCommand amendment(
-            Topic topic, IncrementalAlterConfigsRequestData.AlterConfigsResource resource) {
+            IncrementalAlterConfigsRequestData.AlterConfigsResource resource, SyncedTopics topics) {
+        Topic topic = topicFor(resource.resourceType(), resource.resourceName(), topics);
+        var repeats = new Repeats<>(resource.configs(), IncrementalAlterConfigsRequestData.AlterableConfig::name);
+        for (var change : resource.configs()) {
+            if (repeats.requireOnce(change).configOperation() != OpType.DELETE.id()) {
+                requireValue(change.value());
+            }
+        }
         Map<String, String> set = new HashMap<>();
         List<String> unset = new ArrayList<>();
         for (var change : resource.configs()) {
             Setting setting = TopicSettings.named(change.name());
-            if (set.containsKey(setting.name()) || unset.contains(setting.name())) {
-                throw Errors.INVALID_REQUEST.exception("The request changes " + setting.name() + " twice.");
-            }
             byte operation = change.configOperation();
             if (operation == OpType.DELETE.id()) {
                 unset.add(setting.name());
@@ -116,6 +128,12 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
             }
         }
         return new AdminCommand.ConfigureTopic(topic.number(), set, unset);
+    }
+
+    private static void requireValue(@Nullable String value) {
+        if (value == null) {
+            throw Errors.INVALID_REQUEST.exception("A setting can't be given a null value.");
+        }
     }
 
     private static Topic topicFor(byte resourceType, String name, SyncedTopics topics) {

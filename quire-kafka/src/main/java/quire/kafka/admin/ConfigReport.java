@@ -62,7 +62,10 @@ final class ConfigReport {
     private Stream<DescribeConfigsResourceResult> entriesOf(DescribeConfigsResource resource) {
         String name = resource.resourceName();
         return switch (ConfigResource.Type.forId(resource.resourceType())) {
-            case TOPIC -> entriesOf(topics.existing(name, Uuid.ZERO_UUID));
+            case TOPIC -> {
+                org.apache.kafka.common.internals.Topic.validate(name);
+                yield entriesOf(topics.existing(name, Uuid.ZERO_UUID));
+            }
             // No name asks for the changes made to all brokers while they run, and there are none.
             case BROKER -> name.isEmpty() ? Stream.empty() : entriesOfNode(name);
             default -> throw Errors.INVALID_REQUEST.exception("Only topics and brokers have settings in Quire.");

@@ -1,12 +1,9 @@
 package quire.kafka.admin;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -77,21 +74,18 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     private CompletableFuture<CreateTopicsResponseData> create(
             RequestContext context, CreateTopicsRequestData request) {
         var response = new CreateTopicsResponseData();
-        Set<String> seen = new HashSet<>();
-        Set<String> repeated = request.topics().stream()
-                .map(CreatableTopic::name)
-                .filter(name -> !seen.add(name))
-                .collect(Collectors.toSet());
+        var wanted = new Repeats<>(request.topics(), CreatableTopic::name);
         Commands.Plan plan = (commands, topics) -> {
-            for (CreatableTopic topic : request.topics()) {
+            for (CreatableTopic topic : wanted.distinct()) {
                 var result = new CreatableTopicResult().setName(topic.name());
                 response.topics().add(result);
-                commands.add(() -> checkCreation(topic, request, repeated, topics, context.caller()), error -> {
-                    result.setErrorCode(error.error().code()).setErrorMessage(error.message());
-                    if (error.isSuccess()) {
-                        describeCreated(topic, result);
-                    }
-                });
+                commands.add(
+                        () -> checkCreation(wanted.requireOnce(topic), request, topics, context.caller()), error -> {
+                            result.setErrorCode(error.error().code()).setErrorMessage(error.message());
+                            if (error.isSuccess()) {
+                                describeCreated(topic, result);
+                            }
+                        });
             }
         };
         // The controller judges a real creation, but a dry run is judged by the catalog here.
@@ -102,16 +96,9 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
     }
 
     private AdminCommand checkCreation(
-            CreatableTopic topic,
-            CreateTopicsRequestData request,
-            Set<String> repeated,
-            SyncedTopics topics,
-            Caller caller) {
+            CreatableTopic topic, CreateTopicsRequestData request, SyncedTopics topics, Caller caller) {
         org.apache.kafka.common.internals.Topic.validate(topic.name());
         refuseIfInternal(topic.name());
-        if (repeated.contains(topic.name())) {
-            throw Errors.INVALID_REQUEST.exception("The request names this topic twice.");
-        }
         if (!topic.assignments().isEmpty()) {
             throw Errors.INVALID_REPLICA_ASSIGNMENT.exception(PLACEMENT);
         }
@@ -161,19 +148,24 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
 
     private CompletableFuture<DeleteTopicsResponseData> delete(
             RequestContext context, DeleteTopicsRequestData request) {
-        List<DeleteTopicState> wanted = request.topicNames().isEmpty()
+        List<DeleteTopicState> named = request.topicNames().isEmpty()
                 ? request.topics()
                 : request.topicNames().stream()
                         .map(name -> new DeleteTopicState().setName(name))
                         .toList();
+        var wanted = new Repeats<>(named, each -> each.name() + " " + each.topicId());
         var response = new DeleteTopicsResponseData();
         Commands.Plan plan = (commands, topics) -> {
-            for (DeleteTopicState each : wanted) {
+            for (DeleteTopicState each : wanted.distinct()) {
                 var result = new DeletableTopicResult().setName(each.name()).setTopicId(each.topicId());
                 response.responses().add(result);
                 commands.add(
-                        () -> new AdminCommand.DeleteTopic(
-                                topics.changeable(each.name(), each.topicId()).number()),
+                        () -> {
+                            wanted.requireOnce(each);
+                            Topic topic = topics.changeable(each.name(), each.topicId());
+                            result.setName(topic.name()).setTopicId(TopicIds.of(topic));
+                            return new AdminCommand.DeleteTopic(topic.number());
+                        },
                         error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
             }
         };
@@ -183,13 +175,14 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
 
     private CompletableFuture<CreatePartitionsResponseData> grow(
             RequestContext context, CreatePartitionsRequestData request) {
+        var wanted = new Repeats<>(request.topics(), CreatePartitionsTopic::name);
         var response = new CreatePartitionsResponseData();
         Commands.Plan plan = (commands, topics) -> {
-            for (CreatePartitionsTopic each : request.topics()) {
+            for (CreatePartitionsTopic each : wanted.distinct()) {
                 var result = new CreatePartitionsTopicResult().setName(each.name());
                 response.results().add(result);
                 commands.add(
-                        () -> checkGrowth(each, topics.changeable(each.name(), Uuid.ZERO_UUID)),
+                        () -> checkGrowth(wanted.requireOnce(each), topics.changeable(each.name(), Uuid.ZERO_UUID)),
                         error -> result.setErrorCode(error.error().code()).setErrorMessage(error.message()));
             }
         };

@@ -7,6 +7,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import quire.model.Batches;
 
@@ -65,6 +66,10 @@ public final class BatchValidator {
         if (maxTimestamp != Batches.maxTimestamp(batch)) {
             header.putLong(MAX_TIMESTAMP_AT, maxTimestamp).putInt(CHECKSUM_AT, checksum(batch));
         }
+    }
+
+    public static boolean isZstd(byte[] batch) {
+        return batch.length >= Batches.HEADER_BYTES && RecordScanner.codecId(batch) == CompressionType.ZSTD.id;
     }
 
     private static void checkFraming(ByteBuffer batch) {

@@ -42,7 +42,7 @@ public final class RecordScanner implements AutoCloseable {
     public RecordScanner(byte[] batch, Inflation inflation) {
         this.inflation = inflation;
         baseTimestamp = ByteBuffer.wrap(batch).getLong(BASE_TIMESTAMP_AT);
-        if ((batch[CODEC_AT] & CODEC_MASK) == 0) {
+        if (codecId(batch) == 0) {
             inflater = null;
             window = batch;
             position = Batches.HEADER_BYTES;
@@ -50,7 +50,7 @@ public final class RecordScanner implements AutoCloseable {
             return;
         }
         inflation.spend(Inflation.SETUP_BYTES);
-        CompressionType codec = CompressionType.forId(batch[CODEC_AT] & CODEC_MASK);
+        CompressionType codec = CompressionType.forId(codecId(batch));
         ByteBuffer compressed = ByteBuffer.wrap(batch).position(Batches.HEADER_BYTES);
         if (codec == CompressionType.SNAPPY) {
             SnappyLengths.check(compressed);
@@ -150,5 +150,9 @@ public final class RecordScanner implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static int codecId(byte[] batch) {
+        return batch[CODEC_AT] & CODEC_MASK;
     }
 }

@@ -59,7 +59,7 @@ final class ProduceCall {
                 if (request.acks() < -1 || request.acks() > 1) {
                     write.refuse(Errors.INVALID_REQUIRED_ACKS, null);
                 } else {
-                    write.copyBatch(data.records());
+                    write.copyBatch(data.records(), exchange.version());
                 }
             }
         }

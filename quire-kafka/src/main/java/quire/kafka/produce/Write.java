@@ -20,6 +20,7 @@ import quire.model.NodeInfo;
 
 /** One partition's batch in a Produce request, and its part of the reply. */
 final class Write implements Consumer<AppendResult> {
+    private static final int FIRST_VERSION_WITH_ZSTD = 7;
     private static final int FIRST_VERSION_WITH_HINTS = 10;
 
     final PartitionRef partition;
@@ -36,10 +37,13 @@ final class Write implements Consumer<AppendResult> {
         answer = new PartitionProduceResponse().setIndex(partition.index()).setBaseOffset(-1);
     }
 
-    void copyBatch(@Nullable BaseRecords records) {
+    void copyBatch(@Nullable BaseRecords records, short version) {
         try {
             batch = BatchValidator.copyOf(
                     records instanceof MemoryRecords memory ? memory.buffer() : ByteBuffer.allocate(0));
+            if (version < FIRST_VERSION_WITH_ZSTD && BatchValidator.isZstd(batch)) {
+                refuse(Errors.UNSUPPORTED_COMPRESSION_TYPE, null);
+            }
         } catch (ApiException e) {
             refuse(e);
         }

@@ -26,6 +26,7 @@ import quire.model.Topology;
 /** DescribeCluster and DescribeQuorum. */
 public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
     private static final int MAX_FRAME_BYTES = 4096;
+    private static final int FIRST_QUORUM_VERSION_WITH_NODES = 2;
 
     public List<ApiHandler> handlers() {
         return List.of(
@@ -39,7 +40,7 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
                         ApiKeys.DESCRIBE_QUORUM,
                         DescribeQuorumRequestData.class,
                         MAX_FRAME_BYTES,
-                        (_, request) -> completedFuture(describeQuorum(request))));
+                        (context, request) -> completedFuture(describeQuorum(request, context.version()))));
     }
 
     /** The node that clients are told is the controller. Any node passes their commands on, so it need only be up. */
@@ -56,7 +57,10 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
                 .setClusterId(directory.clusterId())
                 .setControllerId(adminNode(directory, topology));
         if (request.endpointType() != EndpointType.BROKER.id()) {
-            return response.setErrorCode(Errors.MISMATCHED_ENDPOINT_TYPE.code())
+            Errors error = request.endpointType() == EndpointType.CONTROLLER.id()
+                    ? Errors.MISMATCHED_ENDPOINT_TYPE
+                    : Errors.UNSUPPORTED_ENDPOINT_TYPE;
+            return response.setErrorCode(error.code())
                     .setErrorMessage("Quire's controllers are reached through its brokers.");
         }
         for (NodeInfo node : topology.nodes().values()) {
@@ -73,7 +77,7 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
         return response;
     }
 
-    private DescribeQuorumResponseData describeQuorum(DescribeQuorumRequestData request) {
+    private DescribeQuorumResponseData describeQuorum(DescribeQuorumRequestData request, short version) {
         QuorumView view = quorum.get();
         var response = new DescribeQuorumResponseData();
         for (var topic : request.topics()) {
@@ -88,7 +92,8 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
             }
         }
         for (NodeInfo node : directory.topology().nodes().values()) {
-            if (view.logEndByVoter().containsKey(node.id())) {
+            if (version >= FIRST_QUORUM_VERSION_WITH_NODES
+                    && view.logEndByVoter().containsKey(node.id())) {
                 var voter = new DescribeQuorumResponseData.Node().setNodeId(node.id());
                 voter.listeners()
                         .add(new DescribeQuorumResponseData.Listener()
