@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /** The packaged {@code quire} command, as users run it. It is built on first use if it is missing or stale. */
 public final class Distribution {
     private static boolean built;
+    private static Path launcher = checkout().resolve("dist/quire/bin/quire");
 
     private Distribution() {}
 
@@ -27,10 +28,15 @@ public final class Distribution {
     }
 
     /** The command line for {@code quire ARGUMENTS}. */
-    public static List<String> command(List<String> arguments) {
+    public static synchronized List<String> command(List<String> arguments) {
         build();
-        Path launcher = checkout().resolve("dist/quire/bin/quire");
         return Stream.concat(Stream.of(launcher.toString()), arguments.stream()).toList();
+    }
+
+    /** Runs another build from now on, instead of this checkout's. */
+    public static synchronized void useLauncher(Path other) {
+        launcher = other;
+        built = true;
     }
 
     public static synchronized void build() {

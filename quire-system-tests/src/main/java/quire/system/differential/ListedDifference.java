@@ -1,0 +1,78 @@
+package quire.system.differential;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Where Quire may answer otherwise than Kafka. Each has a row in docs/clients.md, which gives the reason. */
+enum ListedDifference {
+    AUTHORISED_OPERATIONS(".*[aA]uthorizedOperations", it -> it.quire().equals("" + Integer.MIN_VALUE)),
+    FEATURES("ApiVersions (supported|finalized)Features.*", it -> it.quire().matches("\\(absent\\)|-1")),
+    TOPIC_SETTINGS(
+            "(CreateTopics|DescribeConfigs) .*configs.*", it -> !it.path().contains("[retention.")),
+    SYNONYMS("DescribeConfigs .*synonyms.*", _ -> true),
+    UNSUPPORTED_TOPICS(
+            "(CreateTopics|IncrementalAlterConfigs) .*errorCode",
+            it -> it.is("NONE", "INVALID_.*") && (it.mentions("'odd'") || it.mentions("'no.such'"))),
+    FIRST_SEQUENCE(
+            "Produce .*errorCode",
+            it -> it.is("NONE", "OUT_OF_ORDER_SEQUENCE_NUMBER")
+                    && "true".equals(it.kafkaFacts().get(it.beside("newProducer")))),
+    APPEND_TIME_OF_A_RETRY("Produce .*logAppendTimeMs", it -> it.quire().equals("-1")),
+    BATCH_CUT_SHORT("Produce .*errorCode", it -> it.is("INVALID_RECORD", "CORRUPT_MESSAGE") && it.mentions("'cut'")),
+    TWO_FAULTS(
+            "(Produce|Fetch|ListOffsets|CreateTopics|.*AlterConfigs) .*errorCode",
+            it -> it.isEither(
+                            "UNKNOWN_TOPIC.*|TOPIC_ALREADY_EXISTS",
+                            "INVALID_.*|UNSUPPORTED_.*|CORRUPT_MESSAGE|MESSAGE_TOO_LARGE")
+                    || it.isEither("UNSUPPORTED_COMPRESSION_TYPE", "INVALID_RE.*|MESSAGE_TOO_LARGE")
+                    || it.is("INVALID_RECORD", "INVALID_REQUIRED_ACKS")
+                    || it.is("INVALID_CONFIG|INVALID_PARTITIONS", "INVALID_REPLICATION_FACTOR|INVALID_PARTITIONS")
+                    || it.is("UNSUPPORTED_VERSION", ".*_LEADER_EPOCH")
+                    || it.is("INVALID_FETCH_SESSION_EPOCH", "FETCH_SESSION_TOPIC_ID_ERROR")),
+    TRANSACTIONS("InitProducerId errorCode", it -> it.is("INVALID_REQUEST", "UNSUPPORTED_VERSION")),
+    OLD_RETRIES("Produce .*errorCode", it -> it.is("OUT_OF_ORDER_SEQUENCE_NUMBER", "NONE") && it.mentions("'older'")),
+    UNACKNOWLEDGED_FAILURES("Metadata unanswered", it -> it.kafka().equals("closed") && it.mentions("{topics:[]}")),
+    DELETED_IN_A_SESSION(
+            "Fetch .*errorCode",
+            it -> it.is("UNKNOWN_TOPIC_OR_PARTITION|INCONSISTENT_TOPIC_ID", "UNKNOWN_TOPIC_ID")
+                    && it.mentions("sessionId")),
+    CLIENT_SOFTWARE("ApiVersions errorCode", it -> it.is("INVALID_REQUEST", "NONE")),
+    PROMPT_HEARTBEATS("ConsumerGroupHeartbeat heartbeatIntervalMs", it -> it.is("3000", "250")),
+    SIZES(
+            "DescribeLogDirs .*partitionSize",
+            it -> it.is("\\d+", "\\d+") && Long.parseLong(it.quire()) < Long.parseLong(it.kafka())),
+
+    // These excuse no mismatch. The test keeps clear of them, since too much would differ afterwards.
+    BARE_GROUPS,
+    INHERITED_SETTINGS,
+    PRODUCERS_OF_DELETED_MESSAGES,
+    PASSED_OVER_PARTITIONS,
+    BEHIND_A_REFUSED_BATCH,
+    SESSIONS_BY_CONNECTION;
+
+    private final Pattern field;
+    private final Predicate<Mismatch> applies;
+
+    ListedDifference() {
+        this("", _ -> false);
+    }
+
+    ListedDifference(String field, Predicate<Mismatch> applies) {
+        this.field = Pattern.compile(field);
+        this.applies = applies;
+    }
+
+    static Optional<ListedDifference> covering(Mismatch mismatch) {
+        String field = mismatch.field();
+        return Stream.of(values())
+                .filter(listed -> listed.field.matcher(field).matches() && listed.applies.test(mismatch))
+                .findFirst();
+    }
+
+    /** Whether the two sides hold different things afterwards, so that the sequence can't go on. */
+    boolean endsSequence() {
+        return this == FIRST_SEQUENCE;
+    }
+}

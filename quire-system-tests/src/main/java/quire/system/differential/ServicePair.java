@@ -1,0 +1,90 @@
+package quire.system.differential;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import quire.system.differential.client.Namespace;
+import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.Step;
+import quire.system.differential.service.KafkaService;
+import quire.system.differential.service.Pipe;
+import quire.system.differential.service.QuireService;
+import quire.system.differential.service.Service;
+
+/** Kafka and Quire, side by side. Restarts are slow, so many sequences are played at once and share them. */
+final class ServicePair implements AutoCloseable {
+    private final Service kafka;
+    private final Service quire;
+    private int tenants;
+
+    ServicePair(Path directory) {
+        kafka = new KafkaService(directory);
+        quire = new QuireService(directory);
+    }
+
+    void start() {
+        inParallel(List.of(kafka, quire), Service::start);
+    }
+
+    /** What Quire advertises. Like Kafka, it claims versions of Produce that are gone from the protocol; those are left out. */
+    Map<ApiKeys, List<Integer>> advertised() {
+        Map<ApiKeys, List<Integer>> versions = new EnumMap<>(ApiKeys.class);
+        try (Pipe pipe = quire.connect(quire.nodes().getFirst())) {
+            for (JsonNode range : pipe.ask(new ApiVersionsRequestData(), 0).required("apiKeys")) {
+                ApiKeys api = ApiKeys.forId(range.path("apiKey").asInt());
+                int oldest = api == ApiKeys.PRODUCE
+                        ? api.oldestVersion()
+                        : range.path("minVersion").asInt();
+                versions.put(
+                        api,
+                        IntStream.rangeClosed(oldest, range.path("maxVersion").asInt())
+                                .boxed()
+                                .toList());
+            }
+        }
+        return versions;
+    }
+
+    /** @param sequences all with the same restarts */
+    List<PlayResult> play(List<List<Step>> sequences, Coverage coverage) {
+        List<SequencePlayer> players = sequences.stream()
+                .map(steps -> new SequencePlayer(steps, new Namespace("t" + ++tenants), kafka, quire, coverage))
+                .toList();
+        List<SequencePlayer> playing = new ArrayList<>(players);
+        inParallel(playing, SequencePlayer::playEra);
+        for (Step step : sequences.getFirst()) {
+            playing.removeIf(player -> player.outcome() != null);
+            if (step instanceof Restart restart && !playing.isEmpty()) {
+                playing.forEach(SequencePlayer::restartBegins);
+                inParallel(List.of(kafka, quire), service -> service.restart(restart));
+                inParallel(playing, SequencePlayer::playEra);
+            }
+        }
+        inParallel(players, SequencePlayer::close);
+        return players.stream()
+                .map(player -> Objects.requireNonNull(player.outcome()))
+                .toList();
+    }
+
+    private static <T> void inParallel(List<T> items, Consumer<T> action) {
+        CompletableFuture.allOf(items.stream()
+                        .map(item ->
+                                CompletableFuture.runAsync(() -> action.accept(item), task -> new Thread(task).start()))
+                        .toArray(CompletableFuture[]::new))
+                .join();
+    }
+
+    @Override
+    public void close() {
+        inParallel(List.of(kafka, quire), Service::close);
+    }
+}

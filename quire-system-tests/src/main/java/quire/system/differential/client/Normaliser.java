@@ -1,0 +1,204 @@
+package quire.system.differential.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import quire.system.differential.sequence.Request;
+import quire.system.differential.service.Service;
+
+/**
+ * Turns the answers to one request into facts that should be the same on both sides, such as
+ * {@code topics[a].partitions[0].leaderEpoch = era 1}. Lists go by what their items name, not by their order. A field
+ * that isn't mentioned here is compared as it is.
+ */
+final class Normaliser {
+    private static final Pattern RANDOM_SUFFIX = Pattern.compile("-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+    /** Words for people, and facts about the installation rather than about what it was asked to do. */
+    private static final Set<String> IGNORED = Set.of(
+            "errorMessage",
+            "documentation",
+            "throttleTimeMs",
+            "host",
+            "logDir",
+            "totalBytes",
+            "usableBytes",
+            "apiKeys",
+            "currentVoters",
+            "observers",
+            "nodes",
+            "nodeEndpoints",
+            "offlineReplicas");
+
+    private final Namespace namespace;
+    private final ClientMemory memory;
+    private final Service service;
+    private final Request request;
+    private final Map<String, String> facts = new LinkedHashMap<>();
+    private String topic = "";
+    private int partition;
+
+    Normaliser(Namespace namespace, ClientMemory memory, Service service, Request request) {
+        this.namespace = namespace;
+        this.memory = memory;
+        this.service = service;
+        this.request = request;
+    }
+
+    Map<String, String> factsOf(List<? extends JsonNode> answers) {
+        answers.forEach(answer -> structure("", answer));
+        return facts;
+    }
+
+    private void structure(String path, JsonNode structure) {
+        if (!Fields.topic(structure).isMissingNode()) {
+            String named = namespace.shorten(Fields.topic(structure).asText());
+            topic = Objects.requireNonNullElse(memory.topics.nameOf(named), named);
+        }
+        partition = Fields.partition(structure).asInt(partition);
+        int error = structure.path("errorCode").asInt();
+        if (error != 0) {
+            // Clients read nothing else beside an error.
+            facts.put(path + "errorCode", Errors.forCode((short) error).name());
+            return;
+        }
+        // Kafka makes up an id even for a topic that it only validates.
+        boolean hasRealId = !request.body().path("validateOnly").asBoolean();
+        if (hasRealId && structure.hasNonNull("name") && structure.has("topicId")) {
+            memory.topics.noteId(topic, structure.path("topicId").asText());
+        }
+        for (var field : structure.properties()) {
+            if (!IGNORED.contains(field.getKey())
+                    && (hasRealId || !field.getKey().equals("topicId"))) {
+                field(path + field.getKey(), field.getKey(), field.getValue(), structure);
+            }
+        }
+    }
+
+    private void field(String path, String name, JsonNode value, JsonNode parent) {
+        if (name.equals("brokers")) {
+            facts.put(path, areRunningNodes(value) ? "the running nodes" : value.toString());
+        } else if (name.equals("records")) {
+            facts.put(path, String.join("; ", batches(value)));
+        } else if (value.isObject()) {
+            structure(path + ".", value);
+        } else if (name.equals("abortedTransactions")
+                || (value.isArray() && !value.path(0).isValueNode())) {
+            items(path, value);
+        } else {
+            // One node's success must not hide another's error.
+            facts.putIfAbsent(path, meaning(name, value, parent));
+        }
+    }
+
+    private void items(String path, JsonNode items) {
+        Set<String> seen = new HashSet<>();
+        for (JsonNode item : items) {
+            JsonNode name = Fields.first(
+                    item,
+                    "groupId",
+                    "memberId",
+                    "key",
+                    "resourceName",
+                    "name",
+                    "topic",
+                    "topicName",
+                    "topicId",
+                    "partition",
+                    "partitionIndex",
+                    "index");
+            if (isAnothers(item, name.asText())) {
+                continue;
+            }
+            String key = text(memory.topics.meaningOfId(name.asText()));
+            // A fetch may come back to a topic, with other partitions.
+            while (!seen.add(key) && request.api() != ApiKeys.FETCH) {
+                key += " again";
+            }
+            structure(path + "[" + key + "].", item);
+        }
+    }
+
+    private boolean isAnothers(JsonNode item, String name) {
+        boolean listsAll = switch (request.api()) {
+            case LIST_GROUPS -> true;
+            case METADATA, DESCRIBE_LOG_DIRS ->
+                item.has("partitions") && request.body().path("topics").isEmpty();
+            default -> false;
+        };
+        return listsAll && !namespace.contains(name);
+    }
+
+    private String meaning(String name, JsonNode value, JsonNode parent) {
+        boolean ofCluster = request.api() == ApiKeys.DESCRIBE_QUORUM;
+        int copies = service.replicationFactor();
+        return switch (name) {
+            case "errorCode" -> Errors.NONE.name();
+            case "topicId" -> memory.topics.meaningOfId(value.asText());
+            case "clusterId" -> value.asText("").isEmpty() ? "none" : "an id";
+            case "producerId", "sessionId" ->
+                value.asLong() > 0 || name.equals("producerId") && value.asLong() == 0 ? "an id" : "none";
+            case "leaderId", "controllerId", "nodeId" ->
+                service.nodes().contains(value.asInt()) ? "a running node" : value.asText();
+            case "port" -> isPortOf(parent.path("nodeId").asInt(), value) ? "that node's" : value.asText();
+            case "replicaNodes" -> value.size() == copies ? "all" : value.toString();
+            case "isrNodes" -> value.size() == service.nodes().size() ? "the running nodes" : value.toString();
+            case "replicationFactor" -> value.asInt() == copies ? "all" : value.asText();
+            case "leaderEpoch" ->
+                ofCluster || request.api() == ApiKeys.METADATA
+                        ? (value.asInt() < 0 ? "none" : "an epoch")
+                        : memory.topics.meaningOfEpoch(topic, partition, value.asInt());
+            case "highWatermark" -> ofCluster && value.asLong() > 0 ? "an offset" : value.asText();
+            default ->
+                value.isArray()
+                        ? value.valueStream()
+                                .map(item -> text(item.asText()))
+                                .sorted()
+                                .toList()
+                                .toString()
+                        : text(value.asText());
+        };
+    }
+
+    /** A member that is still waiting to hear its id has one made of its client id and a random suffix. */
+    private String text(String text) {
+        return RANDOM_SUFFIX
+                .matcher(namespace.shorten(memory.meaningOfMemberId(text)))
+                .replaceAll("-id");
+    }
+
+    private boolean areRunningNodes(JsonNode brokers) {
+        return brokers.size() == service.nodes().size()
+                && brokers.valueStream()
+                        .allMatch(broker -> isPortOf(
+                                Fields.first(broker, "nodeId", "brokerId").asInt(), broker.path("port")));
+    }
+
+    private boolean isPortOf(int node, JsonNode port) {
+        return service.nodes().contains(node) && service.port(node) == port.asInt();
+    }
+
+    private List<String> batches(JsonNode records) {
+        try {
+            return RecordBatches.describe(
+                    records.isNull() ? new byte[0] : records.binaryValue(),
+                    epoch -> memory.topics.meaningOfEpoch(topic, partition, epoch),
+                    id -> memory.producerIds.entrySet().stream()
+                            .filter(producer -> producer.getValue() == id)
+                            .map(Map.Entry::getKey)
+                            .findFirst()
+                            .orElse("" + id));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

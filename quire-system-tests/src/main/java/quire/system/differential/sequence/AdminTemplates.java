@@ -1,0 +1,148 @@
+package quire.system.differential.sequence;
+
+import static org.apache.kafka.common.protocol.ApiKeys.*;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+
+/** Requests about topics, their settings, and the cluster. */
+record AdminTemplates(Dice dice) {
+    private static final String SETTINGS = "['retention.ms','retention.bytes','cleanup.policy','compression.type']";
+
+    List<Template> all() {
+        return List.of(
+                new Template(CREATE_TOPICS, 5, _ -> create()),
+                new Template(CREATE_TOPICS, 1, _ -> validateOddTopic()),
+                new Template(DELETE_TOPICS, 2, _ -> delete()),
+                new Template(CREATE_PARTITIONS, 2, _ -> grow()),
+                new Template(METADATA, 4, this::metadata),
+                new Template(DESCRIBE_CONFIGS, 4, _ -> describeConfigs()),
+                new Template(ALTER_CONFIGS, 2, _ -> alter(false)),
+                new Template(INCREMENTAL_ALTER_CONFIGS, 4, _ -> alter(true)),
+                new Template(DESCRIBE_LOG_DIRS, 1, _ -> logDirs()),
+                new Template(
+                        DESCRIBE_CLUSTER,
+                        1,
+                        _ -> "{includeClusterAuthorizedOperations:%b,endpointType:%d}"
+                                .formatted(dice.chance(20), dice.usually(1, 2, 3))),
+                new Template(
+                        DESCRIBE_QUORUM,
+                        1,
+                        _ -> "{topics:[{topicName:'__cluster_metadata',partitions:[{partitionIndex:%d}]}]}"
+                                .formatted(dice.usually(0, 1))),
+                new Template(
+                        API_VERSIONS,
+                        1,
+                        _ -> "{clientSoftwareName:'%s',clientSoftwareVersion:'1'}"
+                                .formatted(dice.usually("differential", "not valid"))));
+    }
+
+    private String create() {
+        return "{validateOnly:%b,topics:%s}"
+                .formatted(
+                        dice.chance(10),
+                        topicsToChange(topic -> "{name:'%s',numPartitions:%d,replicationFactor:%s,configs:%s}"
+                                .formatted(
+                                        topic.equals("absent") ? "not valid" : topic,
+                                        dice.usually(1 + dice.below(6), -1, 0, -2),
+                                        dice.usually("-1", "'all'", "'all'", "0", "9"),
+                                        dice.chance(70) ? "[]" : settings(false, false))));
+    }
+
+    /** Only validated, since just one side may accept it. */
+    private String validateOddTopic() {
+        String oddity = dice.pick(
+                "numPartitions:1,replicationFactor:1",
+                "numPartitions:-1,replicationFactor:-1,assignments:[{partitionIndex:0,brokerIds:[1]}]",
+                "numPartitions:1,replicationFactor:-1,configs:[{name:'segment.ms',value:'86400000'}]",
+                "numPartitions:1,replicationFactor:-1,configs:[{name:'cleanup.policy',value:'compact'}]");
+        return "{validateOnly:true,topics:[{name:'odd',%s}]}".formatted(oddity);
+    }
+
+    private String delete() {
+        return "{timeoutMs:30000,topicNames:%s,topics:%s}"
+                .formatted(topicsToChange(Dice::quoted), topicsToChange(nameOrId(dice.chance(50))));
+    }
+
+    private String grow() {
+        return "{timeoutMs:30000,validateOnly:%b,topics:%s}"
+                .formatted(
+                        dice.chance(15),
+                        topicsToChange(
+                                topic -> "{name:'%s',count:%d,assignments:null}".formatted(topic, dice.below(8))));
+    }
+
+    /** Now and then it names one twice. */
+    private String topicsToChange(Function<String, String> item) {
+        String topic = dice.topic();
+        return Dice.list(
+                dice.usually(List.of(topic), List.of(topic, topic), List.of("b", "c"), List.of("c", "absent")), item);
+    }
+
+    private String metadata(int version) {
+        String all = version == 0 ? "[]" : "null";
+        return "{topics:%s,allowAutoTopicCreation:%b,includeTopicAuthorizedOperations:%b}"
+                .formatted(
+                        dice.usually(
+                                dice.topics(nameOrId(version >= 12 && dice.chance(40))),
+                                all,
+                                all,
+                                "[]",
+                                "[{name:'not valid'}]"),
+                        dice.chance(50),
+                        dice.chance(10));
+    }
+
+    private Function<String, String> nameOrId(boolean byId) {
+        String format = byId ? "{name:null,topicId:'%s" + dice.usually("", " before") + "'}" : "{name:'%s'}";
+        return format::formatted;
+    }
+
+    private String describeConfigs() {
+        return "{includeSynonyms:%b,resources:%s}"
+                .formatted(
+                        dice.chance(20),
+                        dice.topics(topic -> "{resourceType:2,resourceName:'%s',configurationKeys:%s}"
+                                .formatted(
+                                        topic.equals("absent") ? dice.pick(topic, "not valid") : topic,
+                                        dice.usually(SETTINGS, "null", "['no.such']"))));
+    }
+
+    /** Kafka may never answer an AlterConfigs that names a topic twice. */
+    private String alter(boolean incremental) {
+        Function<String, String> resource =
+                topic -> "{resourceType:2,resourceName:'%s',configs:%s}".formatted(topic, settings(incremental, true));
+        return "{validateOnly:%b,resources:%s}"
+                .formatted(dice.chance(10), incremental ? topicsToChange(resource) : dice.topics(resource));
+    }
+
+    /** No limit is low enough to delete anything. */
+    private String settings(boolean incremental, boolean mayRepeat) {
+        List<String> names = dice.usually(
+                dice.some("retention.ms", "retention.bytes"),
+                List.of("no.such"),
+                Collections.nCopies(mayRepeat ? 2 : 1, "retention.ms"));
+        return Dice.list(
+                names,
+                name -> "{name:'%s',value:%s%s}"
+                        .formatted(
+                                name,
+                                dice.usually(
+                                        "'" + (900_000_000 + dice.below(100)) + "'",
+                                        "'-1'",
+                                        "'-1'",
+                                        "'soon'",
+                                        "''",
+                                        "null"),
+                                incremental ? ",configOperation:" + dice.usually(0, 1, 1, 1, 2, 3) : ""));
+    }
+
+    private String logDirs() {
+        return "{topics:%s}"
+                .formatted(dice.usually(
+                        dice.topics(topic ->
+                                "{topic:'%s',partitions:%s}".formatted(topic, dice.partitions(String::valueOf))),
+                        "null"));
+    }
+}

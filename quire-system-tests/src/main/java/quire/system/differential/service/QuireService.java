@@ -1,0 +1,87 @@
+package quire.system.differential.service;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import quire.system.Await;
+import quire.system.NodeProcess;
+import quire.system.TestCluster;
+import quire.system.differential.sequence.Restart;
+
+/** Three Quire nodes. */
+public final class QuireService implements Service {
+    private static final int NODES = 3;
+
+    private final TestCluster cluster;
+    private int restarts;
+
+    public QuireService(Path directory) {
+        // No node is ever frozen here, so silence only means that the machine is busy.
+        cluster = TestCluster.ofNodes(NODES)
+                .in(directory)
+                .javaOptions("-Xmx512m -XX:TieredStopAtLevel=1")
+                .set("failure.silence.ms", 10_000);
+    }
+
+    @Override
+    public void start() {
+        cluster.start();
+        awaitService();
+    }
+
+    @Override
+    public void restart(Restart restart) {
+        // A node that was left down returns first: without it, stopping another would be an outage.
+        cluster.startStopped();
+        cluster.awaitReady();
+        List<NodeProcess> order = new ArrayList<>(cluster.nodes());
+        Collections.rotate(order, restarts++);
+        switch (restart) {
+            case CRASH -> {
+                cluster.killAll();
+                cluster.startStopped();
+            }
+            case ROLLING_STOPS ->
+                order.forEach(node -> {
+                    node.terminate();
+                    node.restart();
+                });
+            case ROLLING_KILLS -> order.forEach(NodeProcess::restart);
+            case ROLLING_KILLS_LEAVING_ONE_DOWN -> {
+                order.subList(1, NODES).forEach(NodeProcess::restart);
+                order.getFirst().kill();
+            }
+        }
+        awaitService();
+    }
+
+    private void awaitService() {
+        nodes().forEach(id -> cluster.node(id).awaitReady());
+        Await.until("Quire serves", Duration.ofMinutes(2), () -> Readiness.servesAll(this));
+    }
+
+    @Override
+    public List<Integer> nodes() {
+        return cluster.nodes().stream()
+                .filter(NodeProcess::isRunning)
+                .map(NodeProcess::id)
+                .toList();
+    }
+
+    @Override
+    public int replicationFactor() {
+        return NODES;
+    }
+
+    @Override
+    public int port(int node) {
+        return cluster.node(node).port();
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}

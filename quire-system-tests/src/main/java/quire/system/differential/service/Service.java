@@ -1,0 +1,35 @@
+package quire.system.differential.service;
+
+import java.util.List;
+import quire.system.differential.sequence.Restart;
+
+/** Kafka or Quire. */
+public interface Service extends AutoCloseable {
+    /** Returns once it serves. */
+    void start();
+
+    /** Returns once it serves again. */
+    void restart(Restart restart);
+
+    /** The ids of the nodes that are running. */
+    List<Integer> nodes();
+
+    int replicationFactor();
+
+    int port(int node);
+
+    /** A connection that is ready for any request. */
+    default Pipe connect(int node) {
+        return new Pipe(port(node));
+    }
+
+    /** Whether it confirms a change to topics before it acts on it. If so, call {@link #awaitMetadata} after each. */
+    default boolean confirmsEarly() {
+        return false;
+    }
+
+    default void awaitMetadata() {}
+
+    @Override
+    void close();
+}
