@@ -50,6 +50,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [group-log-compaction](group-log-compaction.md): keeping the groups' log short without compacted topics
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
 - [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
+- [listing-groups](listing-groups.md): why a listing missed groups during handovers, and why a restarted node makes it wait
 - [tenant-isolation](tenant-isolation.md): keeping tenants apart on every API
 - [stored-bytes-for-the-cluster](stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name

@@ -21,9 +21,9 @@ record ourselves, while it is still an object and has its id.
 a fixed serializer. So `Library` builds the runtime, whose builder is public, and one small class in Kafka's package calls
 the service's constructor. A Kafka release that changes that constructor breaks the build rather than a running node.
 
-**Traps.** A journal's time begins at 0, and the library treats 0 as "long ago": it wouldn't resolve a pattern in a
-journal's first ten seconds. `ElapsedTime` therefore starts ten years in. A retention time of `Long.MAX_VALUE` wraps around
-when the library adds it to the time, so it is capped.
+**A trap, and a wrong guess.** A retention time of `Long.MAX_VALUE` wraps around when the library adds it to the time, so
+it is capped. We also expected the library to stumble over times near 0, where a journal's begin, and at first added ten
+years. The test written for that passed without them, so both were removed.
 
 **Not changed.** The `consumer` protocol counts an offset's week from its last commit, where `classic` counts from when
 the group became empty. That is Kafka's rule, and [clients.md](../docs/clients.md) now says so.

@@ -31,11 +31,11 @@ final class GroupAdminApis {
     private static final int FRAME_BYTES = 2 << 20;
 
     private final Coordinator coordinator;
-    private final ShardCoverage coverage;
+    private final CompleteListing listing;
 
-    GroupAdminApis(Coordinator coordinator, ShardCoverage coverage) {
+    GroupAdminApis(Coordinator coordinator, CompleteListing listing) {
         this.coordinator = coordinator;
-        this.coverage = coverage;
+        this.listing = listing;
     }
 
     List<ApiHandler> handlers() {
@@ -51,8 +51,7 @@ final class GroupAdminApis {
     }
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
-        return coverage.confirm(context.executor())
-                .thenCompose(_ -> coordinator.list(context.caller(), request))
+        return listing.list(() -> coordinator.list(context.caller(), request), context.executor())
                 .thenApplyAsync(
                         byShard -> new ListGroupsResponseData()
                                 .setGroups(

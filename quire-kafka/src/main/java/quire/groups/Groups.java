@@ -7,7 +7,6 @@ import quire.broker.Broker;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
-import quire.kafka.cluster.Directory;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
@@ -28,7 +27,7 @@ public final class Groups implements AutoCloseable {
                                 new OffsetFetchApi(broker, coordinator).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
                         new MembershipApis(coordinator).handlers(),
-                        new GroupAdminApis(coordinator, new ShardCoverage(new Directory(broker))).handlers())
+                        new GroupAdminApis(coordinator, CompleteListing.watch(broker, System::nanoTime)).handlers())
                 .flatMap(List::stream)
                 .toList();
     }

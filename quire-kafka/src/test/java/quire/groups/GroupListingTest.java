@@ -5,17 +5,25 @@ import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.eventually;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import quire.kafka.InMemoryBroker;
+import quire.model.Change;
 import quire.model.JournalRow;
+import quire.model.NodeInfo;
 
 /** A client adds up all the nodes' listings, so a group that no node lists seems not to exist. */
+@Execution(ExecutionMode.CONCURRENT)
 class GroupListingTest {
     private final GroupsFixture groups = GroupsFixture.inUse();
     private final InMemoryBroker broker = groups.broker;
@@ -28,7 +36,7 @@ class GroupListingTest {
     @Test
     void noNodeListsWhileAShardHasNoCoordinator() {
         groups.commit(5);
-        groups.loseLeadership();
+        giveShardToOtherNode();
         assertThat(listed()).as("the other node lists it").isEmpty();
 
         broker.setLeader(groups.journal(), JournalRow.NOBODY);
@@ -41,7 +49,7 @@ class GroupListingTest {
     @Test
     void aNodeThatHasYetToHearOfItsElectionDoesNotLeaveTheShardOut() {
         groups.commit(5);
-        groups.loseLeadership();
+        giveShardToOtherNode();
         listed();
         broker.synced = new CompletableFuture<>();
 
@@ -50,6 +58,36 @@ class GroupListingTest {
         broker.synced.complete(true);
 
         assertThat(listing.join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+    }
+
+    @Test
+    void aNodeWhoseShardHasJustMovedAwayRefusesUntilItIsBackSinceTheOthersMayHaveAnsweredBeforeThat() {
+        groups.commit(5);
+        groups.loseLeadership();
+        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+
+        groups.regainLeadership();
+        assertThat(listed()).containsExactly(GROUP);
+    }
+
+    @Test
+    void butOnlyForAsLongAsAClientGoesOnWithOneListing() {
+        AtomicLong nanos = new AtomicLong();
+        CompleteListing listing = CompleteListing.watch(broker, nanos::get);
+        groups.loseLeadership();
+        nanos.set(CompleteListing.CLIENT_TIMEOUT.toNanos());
+
+        assertThat(listing.list(() -> CompletableFuture.completedFuture("listed"), Runnable::run))
+                .succeedsWithin(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void andNotIfItHasBeenDrained() {
+        NodeInfo self = Objects.requireNonNull(broker.cluster().topology().node(InMemoryBroker.NODE));
+        broker.change(new Change.PutNode(self.with(NodeInfo.Duty.MAINTENANCE)));
+        groups.loseLeadership();
+
+        assertThat(listed()).isEmpty();
     }
 
     @Test
@@ -67,6 +105,13 @@ class GroupListingTest {
         groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(neighbour), 9);
 
         assertThat(listed()).containsExactly(neighbour);
+    }
+
+    private void giveShardToOtherNode() {
+        JournalRow row = broker.cluster().topology().journal(groups.journal());
+        broker.change(new Change.PutJournal(
+                row.withReplicas(List.of(GroupsFixture.OTHER_NODE, InMemoryBroker.NODE), JournalRow.NOBODY)));
+        groups.loseLeadership();
     }
 
     private CompletableFuture<ListGroupsResponseData> tryList() {

@@ -1,16 +1,11 @@
 package quire.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.commitRequest;
 import static quire.groups.GroupsFixture.eventually;
 
 import java.time.Duration;
-import java.util.List;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -62,27 +57,6 @@ class GroupTimeTest {
         awaitExpiryCheck();
 
         assertThat(groups.committedOffset()).isEqualTo(5);
-    }
-
-    @Test
-    void aPatternIsResolvedInAJournalsFirstSeconds() {
-        var heartbeat = new ConsumerGroupHeartbeatRequestData()
-                .setGroupId(GROUP)
-                .setMemberId(Uuid.randomUuid().toString())
-                .setRebalanceTimeoutMs(10_000)
-                .setSubscribedTopicRegex("acme\\..*")
-                .setTopicPartitions(List.of());
-
-        eventually(
-                () -> {
-                    // A second passes after each new assignment, however slow this machine is.
-                    groups.broker.setJournalMillis(1000L * heartbeat.memberEpoch());
-                    ConsumerGroupHeartbeatResponseData response = groups.ask(heartbeat, 1);
-                    heartbeat.setMemberEpoch(response.memberEpoch());
-                    return response;
-                },
-                response -> response.assignment() != null
-                        && !response.assignment().topicPartitions().isEmpty());
     }
 
     private void pass(Duration time) {

@@ -18,6 +18,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -206,6 +207,37 @@ class SecureClusterTest {
                         "of its own",
                         cluster.operator().password(),
                         "AAAQA");
+    }
+
+    @Test
+    void aTenantThatGetsADeletedOnesNameGetsNoneOfItsGroups() throws Exception {
+        var partition = new TopicPartition("reborn.orders", 0);
+        try (Admin first = Admin.create(cluster.settings(cluster.createTenant("reborn")));
+                var member = new KafkaConsumer<>(
+                        withGroup(cluster.settings(cluster.operator()), "reborn.billing"),
+                        new StringDeserializer(),
+                        new StringDeserializer())) {
+            first.createTopics(List.of(new NewTopic(partition.topic(), 1, (short) 3)))
+                    .all()
+                    .get();
+            member.subscribe(List.of(partition.topic()));
+            Await.until("the member has its partition", PATIENCE, () -> {
+                member.poll(Duration.ofMillis(100));
+                return !member.assignment().isEmpty();
+            });
+            assertThat(first.listGroups().all().get()).hasSize(1);
+        }
+
+        cluster.quire("", "tenant", "delete", "reborn", "--with-topics").checked();
+
+        try (Admin second = Admin.create(cluster.settings(cluster.createTenant("reborn")))) {
+            assertThat(second.listGroups().all().get()).isEmpty();
+        }
+    }
+
+    private static Map<String, Object> withGroup(Map<String, Object> settings, String group) {
+        settings.put("group.id", group);
+        return settings;
     }
 
     @Test
