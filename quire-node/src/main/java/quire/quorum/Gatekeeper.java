@@ -76,9 +76,11 @@ final class Gatekeeper {
         if (gate.stage() != VoteGate.Stage.OPEN) {
             boots.add(boot);
         }
-        survey.within(clusterId()).answers().values().stream()
-                .filter(answer -> answer.stage() != VoteGate.Stage.OPEN)
-                .forEach(answer -> boots.add(answer.boot()));
+        // An empty disk has no cluster yet, and will join the others'.
+        (clusterId() == Report.NO_CLUSTER ? survey : survey.within(clusterId()))
+                .answers().values().stream()
+                        .filter(answer -> answer.stage() != VoteGate.Stage.OPEN)
+                        .forEach(answer -> boots.add(answer.boot()));
         excusedBoots = boots;
         LOG.warn("The operator accepts loss: going ahead with the best log among the running controllers");
     }

@@ -21,7 +21,8 @@ final class WaitingReason {
     private static String forCluster(Report own, Survey survey) {
         if (!survey.allAnswered()) {
             return "waiting for " + controllers(survey.silent())
-                    + ": this disk is empty, and it takes all controllers to found a cluster, or a majority to show one";
+                    + ": this disk is empty, and it takes all controllers to found a cluster, or a majority to show one."
+                    + " Start those that are down";
         }
         long clusters = survey.answers().values().stream()
                 .mapToLong(Report::clusterId)

@@ -286,6 +286,22 @@ class BadDiskTest {
     }
 
     @Test
+    void lossThatIsAcceptedOnAnEmptyVoterExcusesTheOthersToo() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.found();
+            voters.stop(1, 2, 3);
+            voters.wipe(2);
+            voters.start(2, 3);
+            voters.await("them to meet", () -> voters.status(2).waitingFor().startsWith("waiting for controller 1:"));
+
+            voters.quorum(2).acceptLoss();
+
+            voters.commit("afterwards");
+            voters.awaitAgreement();
+        }
+    }
+
+    @Test
     void afterTheOperatorAcceptsLossAnAbsentVoterGivesUpWhatOnlyItHeld() throws IOException {
         try (Voters voters = new Voters(root, 3)) {
             Switchboard network = voters.throughSwitchboard();
