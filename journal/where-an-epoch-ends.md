@@ -19,9 +19,15 @@ committed no progress.
 
 A partition keeps two more numbers, 8 bytes in all: the epochs of its first and last messages. The first comes with each
 trim, and answers ListOffsets for the start without the disk. The last answers OffsetForLeaderEpoch for any partition that
-hasn't been written to since the epoch in question, which after a failover is nearly all of them. The rest cost two
-searches of the index. An entry of the index stores the epoch only where it differs from the previous entry's, and an
+hasn't been written to since the epoch in question, which after a failover is nearly all of them. For a busy one, the
+two batches at the boundary are still in memory. The rest cost two searches of the index. An entry of the index stores the epoch only where it differs from the previous entry's, and an
 entry in memory is 8 bytes larger. Nothing else has to survive a checkpoint or a catch-up.
+
+**Does it slow a failover?** A stock consumer of 120 busy partitions asks about all that move. Its worst delay at a
+handover was 112 and 130 ms before the change, and 208 and 252 ms while every such question went to the reader threads.
+That is why memory is tried first. Beside 15,000 more messages a second, on an overloaded machine, it was 423 and 309 ms
+before, 315 and 544 ms with the reader threads, and 278 and 299 ms with memory first. At a kill it was 300 and 248, 200 and
+504, and 301 and 678 ms. Those runs are too few and too noisy to rank.
 
 **What it can't do.** A client that keeps no epoch with its offset still skips, as it would on Kafka. We expected
 librdkafka to be safe. Version 2.15 did go back from offset 200 to 100 while it ran, but when it started from a commit of

@@ -140,9 +140,15 @@ final class LeadershipView implements LedJournal {
             return CompletableFuture.completedFuture(new EpochEnd(epoch, end));
         }
         int last = held.lastEpoch();
-        return last <= epoch
-                ? CompletableFuture.completedFuture(new EpochEnd(last, end))
-                : node.backlogReads().submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
+        if (last <= epoch) {
+            return CompletableFuture.completedFuture(new EpochEnd(last, end));
+        }
+        // Every busy partition's consumers ask just after a failover, when reads from disk are being held back.
+        if (replica.freshBatchBeforeLaterEpoch(id, epoch) instanceof BatchInfo batch) {
+            return CompletableFuture.completedFuture(
+                    new EpochEnd(batch.epoch(), batch.baseOffset() + batch.recordCount()));
+        }
+        return node.backlogReads().submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
     }
 
     private EpochEnd searchEpochEnd(long partitionId, int epoch) throws IOException {

@@ -70,8 +70,8 @@ public interface LedJournal {
     CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, int partition, long offset, long timestamp);
 
     /**
-     * Where an epoch up to {@link #epoch} ends in a partition. It is complete at once unless the partition has been
-     * written to in a later epoch, and otherwise may fail like a read.
+     * Where an epoch up to {@link #epoch} ends in a partition. It may need the disk, and fail like a read, but only if
+     * the partition has been written to in a later epoch.
      */
     CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch);
 

@@ -5,7 +5,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.partition.Partition;
 
-/** Reads those of one replica's batches that are still in the {@link LogCache}, on any thread and without blocking. */
+/** Reads what one replica still has in memory, on any thread and without blocking. */
 record FreshReader(Holdings replica, StoreParts parts) {
     private static final long[] NOTHING = {};
 
@@ -30,6 +30,22 @@ record FreshReader(Holdings replica, StoreParts parts) {
             copied += 2;
         }
         return copied == 0 ? null : out.flip();
+    }
+
+    /** Epochs only rise along a partition, so two neighbours are proof enough. */
+    @Nullable
+    BatchInfo lastBatchBeforeLaterEpoch(long partitionId, int epoch) {
+        RecentBatches recent = replica.memtable().recent(partitionId);
+        if (recent == null) {
+            return null;
+        }
+        IndexEntry later =
+                recent.first(new Probe(replica.key(), partitionId, 0, Probe.ANY, Probe.ANY, epoch + 1L, Probe.ANY));
+        if (later == null || later.baseOffset() <= replica.startOffset(partitionId)) {
+            return null;
+        }
+        IndexEntry last = recent.first(Probe.from(replica.key(), partitionId, later.baseOffset() - 1));
+        return last != null && last.endOffset() == later.baseOffset() ? last.info() : null;
     }
 
     /** See {@link RecentBatches#locate}. */

@@ -42,6 +42,13 @@ public interface Replica extends JournalLog {
     /** Whether {@link #readFresh} would find this offset just now. Any thread may call it. */
     boolean isFresh(long partitionId, long offset);
 
+    /**
+     * The retained batch that the first one of a later leader epoch follows, or null unless memory can tell. Any thread
+     * may call it, and it never blocks.
+     */
+    @Nullable
+    BatchInfo freshBatchBeforeLaterEpoch(long partitionId, int epoch);
+
     /** Blocks; for the reader threads. */
     List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException;
 

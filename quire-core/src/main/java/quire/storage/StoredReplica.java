@@ -232,6 +232,11 @@ final class StoredReplica implements Replica {
     }
 
     @Override
+    public @Nullable BatchInfo freshBatchBeforeLaterEpoch(long partitionId, int epoch) {
+        return fresh.lastBatchBeforeLaterEpoch(partitionId, epoch);
+    }
+
+    @Override
     public boolean isFresh(long partitionId, long offset) {
         return fresh.has(partitionId, offset);
     }
