@@ -13,7 +13,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
  * order. Small requests arrive on an event loop, so a handler must neither block nor work for long. If it throws, or its
  * future fails, the client gets the Kafka error that matches the exception.
  *
- * @param maxFrameBytes a larger request closes its connection unread. Parsing can take 40 times a frame's size.
+ * @param maxFrameBytes a larger request closes its connection unread.
  */
 public record ApiHandler(
         ApiKeys key, short minVersion, short maxVersion, int maxFrameBytes, Action<ApiMessage> action) {

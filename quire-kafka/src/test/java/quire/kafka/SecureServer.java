@@ -25,6 +25,7 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import quire.groups.Groups;
 import quire.kafka.KafkaConfig.Limits;
 import quire.kafka.KafkaConfig.NewTopics;
@@ -50,12 +51,17 @@ final class SecureServer implements AutoCloseable {
     private final Tls tls;
 
     SecureServer() throws IOException {
+        this(Limits.USUAL, null);
+    }
+
+    /** @param groupHandlers null for the real ones */
+    SecureServer(Limits limits, @Nullable List<ApiHandler> groupHandlers) throws IOException {
         tls = Tls.watch(FOLDER, "127.0.0.1");
         server = KafkaServer.start(
-                TestServer.config(port, new NewTopics(true, 1), Limits.USUAL),
+                TestServer.config(port, new NewTopics(true, 1), limits),
                 broker,
                 () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
-                groups.handlers(),
+                groupHandlers == null ? groups.handlers() : groupHandlers,
                 tls);
         setQuotas("acme", Map.of());
         setQuotas("mallory", Map.of());

@@ -29,6 +29,7 @@ import quire.kafka.KafkaConfig;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.net.NamelessTopics;
 import quire.model.AdminCommand;
 import quire.model.JournalRow;
 import quire.model.Topic;
@@ -156,9 +157,16 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
         var wanted = new Repeats<>(named, each -> each.name() + " " + each.topicId());
         var response = new DeleteTopicsResponseData();
         Commands.Plan plan = (commands, topics) -> {
+            NamelessTopics nameless = new NamelessTopics();
             for (DeleteTopicState each : wanted.distinct()) {
-                var result = new DeletableTopicResult().setName(each.name()).setTopicId(each.topicId());
+                var result = new DeletableTopicResult().setTopicId(each.topicId());
+                nameless.name(each.name(), result::setName);
                 response.responses().add(result);
+            }
+            nameless.restore();
+            var results = response.responses().iterator();
+            for (DeleteTopicState each : wanted.distinct()) {
+                DeletableTopicResult result = results.next();
                 commands.add(
                         () -> {
                             wanted.requireOnce(each);

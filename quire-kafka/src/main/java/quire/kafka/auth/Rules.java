@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -45,6 +46,8 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.Codec;
+import quire.kafka.screen.ExcessiveRequestException;
+import quire.kafka.screen.Screen;
 
 /**
  * What each API's requests need. Topics that are given by id aren't listed: their handlers look them up through {@link
@@ -53,6 +56,9 @@ import quire.kafka.net.Codec;
 final class Rules {
     /** These find topics only through the caller's own view of the directory, and refuse each topic by itself. */
     static final Set<ApiKeys> SELF_GUARDED = EnumSet.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.METADATA);
+
+    /** What to allow for when screening one member's subscription or assignment. */
+    private static final int MEMBERS_PARTITIONS = 5000;
 
     private static final Map<ApiKeys, Function<ApiMessage, Needs>> BY_KEY = new EnumMap<>(ApiKeys.class);
 
@@ -174,10 +180,25 @@ final class Rules {
     /** Every version begins like the first. Empty for another kind of group, whose bytes the coordinator can't read either. */
     private static <M extends ApiMessage> Optional<M> embedded(M empty, byte[] bytes) {
         try {
-            return Optional.of(
-                    Codec.parse(empty, ByteBuffer.wrap(bytes).position(Short.BYTES), (short) 0, Integer.MAX_VALUE));
+            ByteBuffer body = ByteBuffer.wrap(bytes);
+            short version = (short) Math.min(body.getShort(), empty.highestSupportedVersion());
+            checkIfReadable(empty, body, version);
+            return Optional.of(Codec.parse(empty, body, (short) 0, MEMBERS_PARTITIONS));
+        } catch (ExcessiveRequestException e) {
+            throw e;
         } catch (RuntimeException _) {
             return Optional.empty();
+        }
+    }
+
+    /** The coordinator may read the later versions' fields too. */
+    private static void checkIfReadable(ApiMessage empty, ByteBuffer body, short version) {
+        try {
+            Screen.of(empty.getClass(), version).check(body, MEMBERS_PARTITIONS);
+        } catch (ExcessiveRequestException e) {
+            throw e;
+        } catch (InvalidRequestException _) {
+            // What is left of it may still be a first version's.
         }
     }
 }

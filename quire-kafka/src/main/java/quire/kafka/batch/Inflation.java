@@ -11,6 +11,7 @@ public final class Inflation {
 
     private final int allowedBytes;
     private long bytesLeft;
+    private long inflatedBytes;
 
     public Inflation(int allowedBytes) {
         this.allowedBytes = allowedBytes;
@@ -23,6 +24,16 @@ public final class Inflation {
 
     public boolean isSpent() {
         return bytesLeft < 0;
+    }
+
+    public long inflatedBytes() {
+        return inflatedBytes;
+    }
+
+    /** For bytes that came out of a decompressor. */
+    void inflated(int bytes) {
+        inflatedBytes += bytes;
+        spend(bytes);
     }
 
     void spend(long bytes) {

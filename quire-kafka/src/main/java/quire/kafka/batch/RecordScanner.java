@@ -134,7 +134,7 @@ public final class RecordScanner implements AutoCloseable {
             bytesBeforeWindow += limit;
             position = 0;
             limit = Math.max(0, inflater.read(window, 0, window.length));
-            inflation.spend(limit);
+            inflation.inflated(limit);
             return limit > 0;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

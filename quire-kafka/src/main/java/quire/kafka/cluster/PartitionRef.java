@@ -1,5 +1,6 @@
 package quire.kafka.cluster;
 
+import java.util.Comparator;
 import org.apache.kafka.common.Uuid;
 
 /**
@@ -8,7 +9,10 @@ import org.apache.kafka.common.Uuid;
  * @param name empty in versions that name topics by id
  * @param topicId zero in the others
  */
-public record PartitionRef(String name, Uuid topicId, int index) {
+public record PartitionRef(String name, Uuid topicId, int index) implements Comparable<PartitionRef> {
+    private static final Comparator<PartitionRef> ORDER = Comparator.comparing(PartitionRef::name)
+            .thenComparing(PartitionRef::topicId)
+            .thenComparingInt(PartitionRef::index);
     private static final int LONGEST_TOPIC_NAME = 249;
 
     public static PartitionRef named(String name, int index) {
@@ -22,6 +26,12 @@ public record PartitionRef(String name, Uuid topicId, int index) {
     /** Requests can carry names of 32 KB. No topic has one, and nothing that outlives its request may keep one. */
     public static boolean isOverlong(String topicName) {
         return topicName.length() > LONGEST_TOPIC_NAME;
+    }
+
+    /** A client can choose partitions that all hash alike, and a hash table stays quick only if it can sort them. */
+    @Override
+    public int compareTo(PartitionRef other) {
+        return ORDER.compare(this, other);
     }
 
     public boolean hasTopicOf(PartitionRef other) {

@@ -195,6 +195,7 @@ final class Draft {
         putOffEarlyCursors();
         if (exchange.allowance().isMetered()) {
             chargeReads(exchange.allowance());
+            exchange.allowance().chargeItems(full ? 0 : portions.size());
         }
         carryCursorsOver();
         if (full) {

@@ -11,11 +11,11 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Location;
 import quire.kafka.net.Loop;
-import quire.kafka.net.ReplyMemory;
+import quire.kafka.net.share.ReplyMemory;
 import quire.model.CommittedBatch;
 
 /**
- * Gathers one reply's records, within the client's limits and the loop's memory. As in Kafka, the reply's first batch
+ * Gathers one reply's records, within the client's limits and the caller's share of memory. As in Kafka, the reply's first batch
  * may exceed the client's limits, so that a consumer always gets on.
  *
  * <p>Partitions are served strictly in the order in which they are offered: one whose records are in memory waits for any
@@ -52,9 +52,9 @@ final class Harvest implements IntFunction<ByteBuffer> {
     private boolean usedDisk;
     private @Nullable ByteBuf lent;
 
-    Harvest(Loop loop, int clientLimitBytes) {
+    Harvest(Loop loop, ReplyMemory memory, int clientLimitBytes) {
         this.loop = loop;
-        this.memory = loop.replies();
+        this.memory = memory;
         this.clientLimitBytes = Math.max(0, clientLimitBytes);
     }
 
@@ -208,7 +208,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
 
     private void add(Portion portion, ByteBuf batches, int room) {
         int bytes = batches.readableBytes();
-        boolean unaffordable = sizeBytes + bytes > ReplyMemory.LIGHT_BYTES && memory.isExhausted();
+        boolean unaffordable = !memory.affords(sizeBytes + bytes);
         if (unaffordable || (bytes > room && sizeBytes > 0)) {
             batches.release();
             outOfMemory |= unaffordable;

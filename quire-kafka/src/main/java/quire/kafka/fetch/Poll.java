@@ -70,7 +70,7 @@ final class Poll implements Runnable {
         minBytes = request.minBytes();
         maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
         due = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
-        harvest = new Harvest(loop, request.maxBytes());
+        harvest = new Harvest(loop, exchange.replies(), request.maxBytes());
         draft = new Draft(session, harvest, full);
     }
 
@@ -144,7 +144,7 @@ final class Poll implements Runnable {
                 setDeadline(STARVED_MILLIS + ThreadLocalRandom.current().nextInt(STARVED_MILLIS));
             }
         }
-        loop.replies().joinLine(placeInLine);
+        exchange.replies().joinLine(placeInLine);
         become(State.PARKED);
     }
 
@@ -191,7 +191,7 @@ final class Poll implements Runnable {
         become(State.ENDED);
         deadline.cancel();
         if (placeInLine != null) {
-            loop.replies().leaveLine(placeInLine);
+            exchange.replies().leaveLine(placeInLine);
         }
         harvest.close();
         draft.close();

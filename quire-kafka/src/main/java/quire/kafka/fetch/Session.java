@@ -14,7 +14,6 @@ import org.apache.kafka.common.requests.FetchMetadata;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.PartitionRef;
-import quire.kafka.net.Codec;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 
@@ -28,8 +27,6 @@ import quire.kafka.net.Exchange;
 final class Session implements Endpoint {
     /** Every connection may keep this many cursors. More come from an allowance that the node's connections share. */
     private static final int FREE_CURSORS = 16;
-    /** A full fetch that adds more cursors than this asks the allowance before it makes them. */
-    private static final int LARGE_GROWTH = 1000;
 
     private static final int FIRST_VERSION_WITH_TOPIC_IDS = 13;
 
@@ -57,7 +54,7 @@ final class Session implements Endpoint {
 
     @Override
     public void serve(Exchange exchange, ByteBuffer body) {
-        FetchRequestData request = Codec.parse(new FetchRequestData(), body, exchange.version());
+        FetchRequestData request = exchange.parse(new FetchRequestData(), body);
         int listed = checkAndCountPartitions(request);
         exchange.releaseRequest();
         int epoch = request.sessionEpoch();
@@ -78,7 +75,8 @@ final class Session implements Endpoint {
         }
         expectedEpoch = FetchMetadata.nextEpoch(epoch);
         usesTopicIds = hasTopicIds;
-        boolean affordable = settleBorrowing();
+        boolean affordable =
+                settleBorrowing() && (cursors.size() <= FREE_CURSORS || cursors.size() <= exchange.maxItemsOnLoop());
         if (!affordable && !full) {
             clear();
             exchange.reply(new FetchResponseData().setErrorCode(Errors.FETCH_SESSION_ID_NOT_FOUND.code()));
@@ -118,11 +116,11 @@ final class Session implements Endpoint {
 
     /** Returns false if other fetches have left no memory for so many more cursors, even briefly. */
     private boolean tryRestart(FetchRequestData request, int growth) {
-        if (growth <= LARGE_GROWTH) {
+        if (growth <= FREE_CURSORS) {
             restart(request);
-        } else if (allowance.tryOverdraw(growth)) {
+        } else if (allowance.tryOverdraw(tenant(), growth)) {
             restart(request);
-            allowance.giveBack(growth); // What is really kept is borrowed next.
+            allowance.giveBack(tenant(), growth); // What is really kept is borrowed next.
         } else {
             return false;
         }
@@ -208,9 +206,13 @@ final class Session implements Endpoint {
         int more = Math.max(0, cursors.size() - FREE_CURSORS) - borrowedCursors;
         borrowedCursors += more;
         if (more < 0) {
-            allowance.giveBack(-more);
+            allowance.giveBack(tenant(), -more);
         }
-        return more <= 0 || allowance.borrow(more);
+        return more <= 0 || allowance.borrow(tenant(), more);
+    }
+
+    private @Nullable String tenant() {
+        return directory.caller().tenant();
     }
 
     void enqueue(Cursor cursor) {

@@ -6,8 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quire.kafka.net.Counter;
 import quire.kafka.net.Loop;
+import quire.kafka.net.share.Counter;
 import quire.model.PartitionMap;
 import quire.model.Topic;
 

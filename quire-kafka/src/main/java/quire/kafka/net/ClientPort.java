@@ -102,10 +102,10 @@ public final class ClientPort {
     public KafkaStats stats(long parkedFetches) {
         return new KafkaStats(
                 sum(loop -> loop.counters.connections.get()),
-                sum(loop -> loop.messages.waitingConnections() + loop.questions.waitingConnections()),
+                sum(loop -> loop.shares.waitingRequests()),
                 parkedFetches,
-                sum(loop -> loop.messages.usedBytes() + loop.questions.usedBytes()),
-                sum(loop -> loop.replies().usedBytes()),
+                sum(loop -> loop.shares.requestBytes()),
+                sum(loop -> loop.shares.replyBytes()),
                 sum(loop -> loop.counters.requests.get()),
                 sum(loop -> loop.counters.bytesIn.get()),
                 sum(loop -> loop.counters.bytesOut.get()),

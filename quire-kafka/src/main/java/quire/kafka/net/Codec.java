@@ -1,94 +1,56 @@
 package quire.kafka.net;
 
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
+import quire.kafka.screen.ExcessiveRequestException;
+import quire.kafka.screen.Screen;
 
-/** Parses requests with Kafka's generated code, which by itself lets three bytes become a hundred on the heap. */
+/** Parses what clients send with Kafka's generated code, but only once it has passed the {@link Screen}. */
 public final class Codec {
-    /** Enough to name 150,000 partitions in any request. */
-    private static final int MAX_FIELDS = 1_500_000;
+    private static final int MANY_IDS_BYTES = 64 << 10;
 
     private Codec() {}
 
+    /** For a caller that is trusted, or whose message is small. Others' go through {@link Exchange#parse}. */
     public static <R extends ApiMessage> R parse(R empty, ByteBuffer body, short version) {
-        return parse(empty, body, version, MAX_FIELDS);
+        return parse(empty, body, version, Long.MAX_VALUE);
     }
 
-    public static <R extends ApiMessage> R parse(R empty, ByteBuffer body, short version, int maxFields) {
-        empty.read(new Rationed(body.duplicate(), maxFields), version);
+    /** @param partitions how many the caller may have */
+    public static <R extends ApiMessage> R parse(R empty, ByteBuffer body, short version, long partitions) {
+        Screen.of(empty.getClass(), version).check(body, partitions);
+        return parseScreened(empty, body, version);
+    }
+
+    static <R extends ApiMessage> R parseScreened(R empty, ByteBuffer body, short version) {
+        empty.read(new ByteBufferAccessor(body.duplicate()), version);
         return empty;
     }
 
     /** The reply that tells a client of this error in every place where its request expects one. */
-    static ApiMessage errorReply(RequestHeader header, ByteBuffer body, Throwable error) {
-        var reader = new Rationed(body.duplicate(), MAX_FIELDS);
-        var request = AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), reader).request;
-        return request.getErrorResponse(error).data();
+    static ApiMessage errorReply(Exchange exchange, ByteBuffer body, Throwable error) {
+        RequestHeader header = exchange.header();
+        Screen screen = Screen.of(header.apiKey(), header.apiVersion());
+        ByteBuffer answered = body.duplicate();
+        if (error instanceof ExcessiveRequestException || mayNameManyById(header.apiKey(), body)) {
+            // Finding that out can take as long as serving the largest request would.
+            exchange.allowance().chargeItems(Screen.ITEMS_ON_LOOP);
+            answered = screen.excerpt(body);
+        } else {
+            screen.check(body, exchange.partitionsToAllowFor());
+        }
+        return AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), new ByteBufferAccessor(answered))
+                .request
+                .getErrorResponse(error)
+                .data();
     }
 
-    /** Counts the lengths and numbers read. Every array element has at least one. */
-    private static final class Rationed extends ByteBufferAccessor {
-        private int fieldsLeft;
-
-        Rationed(ByteBuffer buffer, int maxFields) {
-            super(buffer);
-            fieldsLeft = maxFields;
-        }
-
-        /** The generated code checks an array's length against this before allocating it. */
-        @Override
-        public int remaining() {
-            return Math.min(super.remaining(), fieldsLeft);
-        }
-
-        @Override
-        public byte[] readArray(int size) {
-            byte[] bytes = new byte[checked(size)];
-            buffer().get(bytes);
-            return bytes;
-        }
-
-        @Override
-        public ByteBuffer readByteBuffer(int size) {
-            ByteBuffer all = buffer();
-            ByteBuffer slice = all.slice(all.position(), checked(size));
-            all.position(all.position() + size);
-            return slice;
-        }
-
-        @Override
-        public short readShort() {
-            spend();
-            return super.readShort();
-        }
-
-        @Override
-        public int readInt() {
-            spend();
-            return super.readInt();
-        }
-
-        @Override
-        public int readUnsignedVarint() {
-            spend();
-            return super.readUnsignedVarint();
-        }
-
-        private int checked(int size) {
-            if (size < 0 || size > buffer().remaining()) {
-                throw new InvalidRequestException("a field of " + size + " bytes overruns the request");
-            }
-            return size;
-        }
-
-        private void spend() {
-            if (--fieldsLeft < 0) {
-                throw new InvalidRequestException("the request has too many parts");
-            }
-        }
+    /** Kafka's own error replies would take quadratic time over them: see {@link NamelessTopics}. */
+    private static boolean mayNameManyById(ApiKeys key, ByteBuffer body) {
+        return (key == ApiKeys.METADATA || key == ApiKeys.DELETE_TOPICS) && body.remaining() > MANY_IDS_BYTES;
     }
 }

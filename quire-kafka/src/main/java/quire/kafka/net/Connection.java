@@ -11,6 +11,9 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.kafka.Caller;
+import quire.kafka.net.share.LoopTime;
+import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
 
 /**
@@ -32,6 +35,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** A quota may be raised while its debt is being paid. */
     private static final int RECHECK_QUOTA_MILLIS = 1000;
+
+    private static final int RECHECK_REPLIES_MILLIS = 50;
 
     private enum State {
         OPEN,
@@ -58,6 +63,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Intake intake;
     private final Outbox outbox;
     private final Alarms.Alarm throttleAlarm = new Alarms.Alarm(this::attendSoon);
+    private final Runnable attend = this::attend;
+    /** Whose {@link #share} it is. A login changes it. */
+    private Caller caller;
+
+    private Share share;
     private State state = State.OPEN;
     private Progress progress = Progress.NEEDS_BYTES;
     private boolean attentionDue;
@@ -73,13 +83,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.visitor = visitor;
         allowance = visitor.allowance();
         client = channel.remoteAddress();
+        caller = visitor.caller();
+        share = loop.shares.join(caller.tenant());
         inbox = new Inbox(loop.allocator());
         intake = new Intake(this, inbox);
-        outbox = new Outbox(channel, loop, this::attendSoon);
+        outbox = new Outbox(channel, loop, share.replies(), this::attendSoon);
         waitingSinceSeconds = loop.seconds();
         channel.config()
                 .setRecvByteBufAllocator(new ReadSizes(
-                        intake::expectedBytes, loop.messages, channel.pipeline().get(SslHandler.class) != null));
+                        intake::expectedBytes,
+                        () -> share.messages().isScarce(),
+                        channel.pipeline().get(SslHandler.class) != null));
         loop.add(this);
     }
 
@@ -102,6 +116,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         state = state == State.OPEN ? State.ABANDONED : State.CLOSED;
         loop.remove(this);
+        loop.shares.leave(caller.tenant());
+        outbox.clientLeft();
         visitor.left();
         intake.forEachEndpoint(Endpoint::closed);
         attendSoon();
@@ -118,6 +134,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Any thread may ask. */
     boolean isConnected() {
         return channel.isActive();
+    }
+
+    Share share() {
+        return share;
     }
 
     void attendSoon() {
@@ -140,13 +160,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void startRequests() {
         try {
-            long began = inbox.size() == 0 ? 0 : System.nanoTime();
-            while ((state == State.OPEN || state == State.ABANDONED) && (progress = startNext()) == Progress.STARTED) {
-                if (inbox.size() > 0 && System.nanoTime() - began > TURN_NANOS) {
-                    attendSoon();
-                    break;
-                }
-            }
+            startUntilBlocked();
         } catch (RuntimeException e) {
             drop(e.toString());
         }
@@ -162,6 +176,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void startUntilBlocked() {
+        long began = inbox.size() == 0 ? 0 : System.nanoTime();
+        long last = began;
+        while ((state == State.OPEN || state == State.ABANDONED) && (progress = startNext()) == Progress.STARTED) {
+            LoopTime time = share.time();
+            long now = time != null || inbox.size() > 0 ? System.nanoTime() : began;
+            if (time != null) {
+                time.worked(last, now);
+                last = now;
+            }
+            if (inbox.size() > 0 && now - began > TURN_NANOS) {
+                attendSoon();
+                return;
+            }
+        }
+    }
+
     private Progress startNext() {
         Route route = intake.frontRoute();
         if (route == null) {
@@ -173,10 +204,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         Lane lane = intake.laneFor(route);
         if (state == State.ABANDONED && route.key() != ApiKeys.PRODUCE) {
-            intake.skip(lane);
+            intake.skip();
             return Progress.STARTED;
         }
-        if (!intake.hasReservation() && !reserve(lane)) {
+        if (!intake.hasReservation() && !mayBegin(lane)) {
+            intake.stopWaiting();
+            return Progress.BLOCKED;
+        }
+        if (share.time() instanceof LoopTime time && whole && time.mustWait(attend)) {
+            return Progress.BLOCKED;
+        }
+        if (!intake.tryReserve(route, whole)) {
+            if (allowance.isTenants()) {
+                dropIfAbandoned();
+            }
             return Progress.BLOCKED;
         }
         if (!whole) {
@@ -190,13 +231,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return Progress.STARTED;
     }
 
-    private boolean reserve(Lane lane) {
-        if (held || awaitsAnotherApi(lane) || lane.isFull() || outbox.isBacklogged() || throttle(lane)) {
-            lane.stopWaiting();
-            return false;
+    private boolean mayBegin(Lane lane) {
+        if (visitor.caller() != caller && isConnected()) {
+            loop.shares.leave(caller.tenant());
+            caller = visitor.caller();
+            share = loop.shares.join(caller.tenant());
+            outbox.moveTo(share.replies());
         }
         waitingSinceSeconds = loop.seconds();
-        return intake.tryReserve(lane);
+        return !held && !awaitsAnotherApi(lane) && !lane.isFull() && !outbox.isBacklogged() && !throttle(lane);
     }
 
     /** A long poll is cut short, so that a client which uses one connection for everything doesn't wait it out. */
@@ -210,18 +253,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /**
-     * Returns true if the tenant is over a quota. Some clients ignore the throttle time in replies, so a quota is enforced
-     * by leaving requests unread.
+     * Returns true if the tenant is over a quota, or has too many replies unread. Some clients ignore the throttle time in
+     * replies, so a quota is enforced by leaving requests unread.
      */
     private boolean throttle(Lane lane) {
-        int waitMillis = allowance.waitMillis(lane.route.key());
-        if (waitMillis > 0 && state == State.ABANDONED) {
-            // Nothing else would bound what departed clients leave waiting.
-            state = State.CLOSED;
-        } else if (waitMillis > 0) {
+        // Strangers have one share between them, and must not be able to stop each other's logins.
+        boolean repliesPileUp = allowance.isTenants() && share.replies().isFull();
+        int waitMillis = repliesPileUp ? RECHECK_REPLIES_MILLIS : allowance.waitMillis(lane.route.key());
+        if (waitMillis > 0) {
             loop.alarms().set(throttleAlarm, Math.min(waitMillis, RECHECK_QUOTA_MILLIS));
+            dropIfAbandoned();
         }
         return waitMillis > 0;
+    }
+
+    /** Nothing else would bound what a tenant's departed clients leave waiting. */
+    private void dropIfAbandoned() {
+        if (state == State.ABANDONED) {
+            state = State.CLOSED;
+        }
     }
 
     void finished(Exchange exchange) {
@@ -267,7 +317,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         long stall = loop.config.limits().stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
-        if (outbox.stalledSeconds() > (loop.replies().isExhausted() ? scarceStall : stall)) {
+        if (outbox.stalledSeconds() > (share.replies().isExhausted() ? scarceStall : stall)) {
             return true;
         }
         long waited = loop.seconds() - waitingSinceSeconds;

@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 public interface Endpoint {
     /**
      * Starts a request, and sees to it that the exchange is finished exactly once. Throwing means that the request is
-     * malformed and nothing was started; it closes the connection.
+     * malformed and nothing was started; it closes the connection, unless {@link Exchange#parse} found the request
+     * excessive, which is answered with an error.
      *
      * @param body valid only during the call
      */

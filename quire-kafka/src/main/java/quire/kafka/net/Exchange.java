@@ -1,38 +1,49 @@
 package quire.kafka.net;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quire.kafka.RequestContext;
-import quire.kafka.cluster.StaleMetadataException;
+import quire.kafka.net.share.ReplyMemory;
+import quire.kafka.net.share.RequestMemory;
+import quire.kafka.net.share.Share;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.kafka.screen.ExcessiveRequestException;
+import quire.kafka.screen.Screen;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class Exchange {
-    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
-    private static final int LARGE_REQUEST_BYTES = 16 << 10;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final Lane lane;
     private final Connection connection;
     private final RequestHeader header;
-    private int chargedBytes;
+    private final Demand demand;
+    private final RequestMemory.Reservation memory;
+    private final Share share;
+    /** What its own charge left its tenant owing. */
+    private final int admittedDebtMillis;
+
     private boolean finished;
+    private boolean waitsForOtherClients;
     private @Nullable Reply reply;
     private volatile boolean large;
 
-    Exchange(Connection connection, Lane lane, RequestHeader header, int chargedBytes) {
+    Exchange(Connection connection, Lane lane, RequestHeader header, Demand demand, RequestMemory.Reservation memory) {
         this.connection = connection;
         this.lane = lane;
         this.header = header;
-        this.chargedBytes = chargedBytes;
+        this.demand = demand;
+        this.memory = memory;
+        share = connection.share();
+        admittedDebtMillis = allowance().chargeRequest(header.apiKey(), demand.frameBytes(), demand.items());
     }
 
     public RequestHeader header() {
@@ -55,9 +66,37 @@ public final class Exchange {
         return connection.loop;
     }
 
+    /** @throws org.apache.kafka.common.errors.InvalidRequestException if the body is malformed or excessive */
+    public <R extends ApiMessage> R parse(R empty, ByteBuffer body) {
+        return demand.items() <= Screen.FEW_ITEMS
+                ? Codec.parseScreened(empty, body, version())
+                : Codec.parse(empty, body, version(), partitionsToAllowFor());
+    }
+
+    /** Crowded keys take long to parse, so a tenant gets no allowance for them on the loop. */
+    long partitionsToAllowFor() {
+        return allowance().isTenants() && loop().isCurrentThread()
+                ? 0
+                : allowance().maxPartitions();
+    }
+
+    public ReplyMemory replies() {
+        return share.replies();
+    }
+
+    /** The most partitions that its client may have an event loop go through at once. */
+    public int maxItemsOnLoop() {
+        return Demand.maxItemsOnLoop(allowance());
+    }
+
+    /** Whether its client has gone. Any thread may call this. */
+    public boolean isAbandoned() {
+        return !connection.isConnected();
+    }
+
     /** Any thread may call this. */
     public RequestContext context() {
-        Executor background = loop().background();
+        Executor background = this::inBackground;
         return new RequestContext(
                 header,
                 connection.client,
@@ -73,27 +112,76 @@ public final class Exchange {
         large = true;
     }
 
+    boolean isLarge() {
+        return large;
+    }
+
+    /** Runs the task once the caller has memory for a reply and is out of debt, and charges it for the time. */
+    void inBackground(Runnable task) {
+        share.background()
+                .execute(
+                        () -> {
+                            long began = THREADS.getCurrentThreadCpuTime();
+                            task.run();
+                            allowance().chargeTime(THREADS.getCurrentThreadCpuTime() - began);
+                        },
+                        () -> !isAbandoned() && (replies().isExhausted() || isInDebtToOthers()));
+    }
+
+    /** A request that has been let in is seen through, unless its tenant's others have since run up a debt. */
+    private boolean isInDebtToOthers() {
+        return allowance().workDebtMillis(header.apiKey()) > admittedDebtMillis;
+    }
+
+    boolean isInBackground() {
+        return share.background().isRunningOnThisThread();
+    }
+
+    /** Runs a long check of batches beside the loop. */
+    public void inspect(Runnable task) {
+        share.inspector().execute(task, () -> !isAbandoned() && isInDebtToOthers());
+    }
+
     /** Takes over any {@link PooledRecords} in the response. */
     public void reply(ApiMessage response) {
         reply(response, version());
     }
 
     void reply(ApiMessage response, short version) {
-        finish(encode(response, version));
+        var sizes = new ObjectSerializationCache();
+        finish(encode(response, version, sizes, response.size(sizes, version)));
     }
 
-    private Reply encode(ApiMessage response, short version) {
+    /** Any thread may call this. */
+    Reply encode(ApiMessage response, ObjectSerializationCache sizes, int bytes) {
+        return encode(response, version(), sizes, bytes);
+    }
+
+    private Reply encode(ApiMessage response, short version, ObjectSerializationCache sizes, int bytes) {
         int throttleMillis = allowance().waitMillis(header.apiKey());
         if (throttleMillis > 0) {
             ThrottleNotice.add(response, version, throttleMillis);
             loop().counters.throttled.increment();
         }
-        return Reply.encode(header, response, version, loop().allocator());
+        return Reply.encode(header, response, version, sizes, bytes, loop().allocator());
     }
 
     /** See {@link Visitor#sendsBareSasl}. */
     public void replyBare(byte[] token) {
         finish(Reply.bare(token, loop().allocator()));
+    }
+
+    /** Answers a request that {@link #parse} found excessive. */
+    public void refuse(ByteBuffer body, ExcessiveRequestException reason) {
+        ApiMessage response;
+        try {
+            response = Codec.errorReply(this, body, reason);
+        } catch (RuntimeException _) {
+            // A write that wants no reply has no error reply either.
+            giveUp(reason.toString());
+            return;
+        }
+        reply(response);
     }
 
     public void finishWithoutReply() {
@@ -102,8 +190,19 @@ public final class Exchange {
 
     /** Stops charging the connection for the request, because nothing of it is kept. */
     public void releaseRequest() {
-        lane.release(chargedBytes);
-        chargedBytes = 0;
+        memory.release();
+    }
+
+    /** From here on it holds little, and nothing once its client has gone. */
+    void waitForOtherClients() {
+        waitsForOtherClients = true;
+        memory.shrinkTo(isAbandoned() ? 0 : demand.memoryToWait());
+    }
+
+    void clientLeft() {
+        if (waitsForOtherClients) {
+            releaseRequest();
+        }
     }
 
     /** Keeps the connection's later requests from starting until {@link #letOthersStart}. */
@@ -122,65 +221,26 @@ public final class Exchange {
 
     /**
      * Answers with what {@code start} gives for a copy of the body. It runs in the background if the request is large,
-     * and throws only if the request is malformed.
+     * and throws only what {@link #parse} does.
      */
     public void handle(
             ByteBuffer body, boolean largeAnyway, Function<ByteBuffer, CompletableFuture<? extends ApiMessage>> start) {
-        ByteBuffer kept = ByteBuffer.allocate(body.remaining()).put(body).flip();
-        if (!largeAnyway && kept.remaining() < LARGE_REQUEST_BYTES) {
-            replyWhenDone(start.apply(kept), kept);
-            return;
-        }
-        large = true;
-        holdOthersBack();
-        loop().background().execute(() -> {
-            try {
-                replyWhenDone(start.apply(kept), kept);
-            } catch (RuntimeException e) {
-                giveUp(e);
-            }
-            loop().execute(this::letOthersStart);
-        });
+        new AsyncCall(this, body)
+                .start(largeAnyway || (allowance().isTenants() && demand.items() > Screen.FEW_ITEMS), start);
     }
 
-    private void replyWhenDone(CompletableFuture<? extends ApiMessage> future, ByteBuffer body) {
-        future.whenComplete((response, failure) -> {
-            if (large) {
-                loop().background().continueWith(() -> encode(response, failure, body));
-            } else {
-                loop().execute(() -> encode(response, failure, body));
-            }
-        });
+    /** Closes the connection, and starts nothing more of what it has sent. */
+    public void giveUp(String reason) {
+        connection.drop(reason);
+        finishWithoutReply();
     }
 
-    private void encode(ApiMessage response, @Nullable Throwable failure, ByteBuffer body) {
-        if (failure != null && Errors.maybeUnwrapException(failure) instanceof StaleMetadataException stale) {
-            giveUp(stale);
-            return;
-        }
-        try {
-            ApiMessage message = failure == null ? response : errorReply(failure, body);
-            Reply encoded = encode(message, version());
+    void finishFromAnyThread(@Nullable Reply encoded) {
+        if (loop().isCurrentThread()) {
+            finish(encoded);
+        } else {
             loop().execute(() -> finish(encoded));
-        } catch (RuntimeException e) {
-            LOG.warn("Could not encode the reply to {}", header, e);
-            giveUp(e);
         }
-    }
-
-    private ApiMessage errorReply(Throwable failure, ByteBuffer body) {
-        Throwable cause = Errors.maybeUnwrapException(failure);
-        if (!(cause instanceof ApiException)) {
-            LOG.error("Could not serve {}", header, cause);
-        }
-        return Codec.errorReply(header, body, cause);
-    }
-
-    private void giveUp(RuntimeException cause) {
-        loop().execute(() -> {
-            connection.drop(cause.toString());
-            finishWithoutReply();
-        });
     }
 
     private void finish(@Nullable Reply encoded) {

@@ -19,7 +19,7 @@ record HandlerEndpoint(ApiHandler handler) implements Endpoint {
     public void serve(Exchange exchange, ByteBuffer body) {
         exchange.handle(body, REPORTS.contains(handler.key()), kept -> {
             ApiMessage empty = ApiMessageType.fromApiKey(handler.key().id).newRequest();
-            ApiMessage request = Codec.parse(empty, kept, exchange.version());
+            ApiMessage request = exchange.parse(empty, kept);
             try {
                 return handler.action().apply(exchange.context(), request);
             } catch (RuntimeException e) {

@@ -3,15 +3,19 @@ package quire.kafka.net;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.net.share.RequestMemory;
+import quire.kafka.net.share.Share;
+import quire.kafka.screen.ExcessiveRequestException;
 
 /**
  * Takes a connection's requests out of its {@link Inbox}, one at a time. The one at the front is checked against its
- * route, and has memory reserved in its {@link Lane}, before the rest of it is read.
+ * route, and has memory reserved, before the rest of it is read. Once it is whole, its {@link Demand} is reserved too.
  */
 final class Intake {
     private static final RequestHeader BARE_SASL = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
@@ -19,12 +23,17 @@ final class Intake {
     private final Connection connection;
     private final Inbox inbox;
     private final List<Lane> lanes = new ArrayList<>(2);
-    /** Charged for the frame at the front of the inbox, or 0. */
-    private int reservedBytes;
+    private final Runnable retry;
+
+    /** Both are for the frame at the front of the inbox. */
+    private RequestMemory.@Nullable Reservation memory;
+
+    private @Nullable Demand demand;
 
     Intake(Connection connection, Inbox inbox) {
         this.connection = connection;
         this.inbox = inbox;
+        retry = connection::attend;
     }
 
     /** Null until enough of the frame at the front has come. Throws if it is one that must close the connection. */
@@ -59,13 +68,42 @@ final class Intake {
     }
 
     boolean hasReservation() {
-        return reservedBytes > 0;
+        return memory != null && !memory.isEmpty();
     }
 
     /** If it fails, the connection is attended when it is worth trying again. */
-    boolean tryReserve(Lane lane) {
-        reservedBytes = lane.reserve(inbox.frameBytes());
-        return hasReservation();
+    boolean tryReserve(Route route, boolean whole) {
+        if (memory == null) {
+            Share share = connection.share();
+            memory = (Demand.isOnLoop(route.key()) ? share.messages() : share.questions()).reservation(retry);
+        }
+        if (whole && demand == null) {
+            demand = measure();
+        }
+        return memory.tryGrowTo(
+                demand == null
+                        ? Demand.memoryToRead(inbox.frameBytes())
+                        : demand.memoryToServe(connection.allowance.isTenants()));
+    }
+
+    private Demand measure() {
+        if (connection.visitor.sendsBareSasl()) {
+            return new Demand(BARE_SASL.apiKey(), inbox.frameBytes(), 0, 0);
+        }
+        ApiKeys key = ApiKeys.forId(inbox.apiKey());
+        try {
+            return Demand.of(key, inbox.apiVersion(), inbox.frame(), connection.allowance);
+        } catch (InvalidRequestException e) {
+            connection.allowance.chargeRequest(key, inbox.frameBytes(), 0);
+            throw e;
+        }
+    }
+
+    /** Gives up the connection's place in the line for memory, which it couldn't use. */
+    void stopWaiting() {
+        if (memory != null) {
+            memory.stopWaiting();
+        }
     }
 
     /** How much of the frame at the front is still to come, if memory is reserved for it; else -1. */
@@ -74,7 +112,7 @@ final class Intake {
     }
 
     boolean holdsMemoryThatOthersAwait() {
-        return hasReservation() && laneFor(findRoute()).keepsOthersWaiting();
+        return memory != null && !memory.isEmpty() && memory.keepsOthersWaiting();
     }
 
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
@@ -82,15 +120,16 @@ final class Intake {
         connection.visitor.beforeRequest();
         ByteBuffer frame = inbox.frame();
         RequestHeader header = connection.visitor.sendsBareSasl() ? BARE_SASL : RequestHeader.parse(frame);
-        Exchange exchange = new Exchange(connection, lane, header, reservedBytes);
+        Demand measured = Objects.requireNonNull(demand);
+        Exchange exchange = new Exchange(connection, lane, header, measured, Objects.requireNonNull(memory));
         inbox.skipFrame();
-        reservedBytes = 0;
+        memory = null;
+        demand = null;
         lane.started();
         outbox.expect(exchange);
         connection.loop.counters.requests.add(1);
-        connection.allowance.chargeRequest();
         try {
-            lane.endpoint.serve(exchange, frame);
+            serve(exchange, measured, frame);
         } catch (RuntimeException e) {
             if (!exchange.isFinished()) {
                 exchange.finishWithoutReply();
@@ -99,24 +138,34 @@ final class Intake {
         }
     }
 
+    private static void serve(Exchange exchange, Demand demand, ByteBuffer body) {
+        try {
+            if (demand.isExcessive()) {
+                throw ExcessiveRequestException.listingMoreThan(demand.maxItems());
+            }
+            exchange.lane.endpoint.serve(exchange, body.duplicate());
+        } catch (ExcessiveRequestException e) {
+            exchange.refuse(body, e);
+        }
+    }
+
     /** Drops the frame at the front, which must be whole. */
-    void skip(Lane lane) {
+    void skip() {
         cancelReservation();
-        lane.stopWaiting();
         inbox.skipFrame();
     }
 
     void discardAll() {
         cancelReservation();
         inbox.clear();
-        lanes.forEach(Lane::stopWaiting);
     }
 
     private void cancelReservation() {
-        if (hasReservation()) {
-            laneFor(findRoute()).release(reservedBytes);
-            reservedBytes = 0;
+        if (memory != null) {
+            memory.release();
         }
+        memory = null;
+        demand = null;
     }
 
     private Route findRoute() {

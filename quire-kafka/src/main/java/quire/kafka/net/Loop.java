@@ -14,10 +14,11 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.kafka.KafkaConfig;
+import quire.kafka.net.share.Counter;
+import quire.kafka.net.share.Shares;
 
 /**
  * One event loop, with its share of the memory and the connections that it serves.
@@ -29,8 +30,6 @@ public final class Loop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(Loop.class);
     private static final int MAIL_PER_TURN = 4096;
     private static final long BULK_NANOS_PER_TURN = 1_000_000;
-    /** A question, which is any request but Produce and Fetch, lives on the heap as objects, and so does its answer. */
-    private static final int QUESTION_EXPANSION = 16;
 
     static final class Counters {
         final Counter connections = new Counter();
@@ -43,19 +42,12 @@ public final class Loop implements Executor {
     }
 
     final Counters counters = new Counters();
-    /** For Produce and Fetch. */
-    final RequestMemory messages;
-    /** For the other APIs. Apart, so that a monitoring tool's huge question never pauses a producer. */
-    final RequestMemory questions;
-
+    final Shares shares;
     final KafkaConfig config;
 
     private final EventLoop eventLoop;
     private final ByteBufAllocator allocator;
-    private final ReplyMemory replies;
     private final Alarms alarms;
-    private final SideThread background;
-    private final SideThread inspector;
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> bulkMail = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean turnScheduled = new AtomicBoolean();
@@ -69,13 +61,8 @@ public final class Loop implements Executor {
         this.eventLoop = eventLoop;
         this.allocator = allocator;
         this.config = config;
-        long share = config.limits().memoryBytes() / config.loops().count();
-        messages = new RequestMemory(share, 1);
-        questions = new RequestMemory(share / 2, QUESTION_EXPANSION);
-        replies = new ReplyMemory(share, this);
+        shares = new Shares(config.limits().memoryBytes() / config.loops().count(), this, this::executeBulk);
         alarms = new Alarms(eventLoop, this::executeBulk);
-        background = new SideThread("kafka-background", replies::isExhausted);
-        inspector = new SideThread("kafka-inspector", () -> false);
         eventLoop.scheduleWithFixedDelay(() -> execute(this::enforceDeadlines), 1, 1, TimeUnit.SECONDS);
     }
 
@@ -96,26 +83,17 @@ public final class Loop implements Executor {
         return allocator;
     }
 
-    public ReplyMemory replies() {
-        return replies;
-    }
-
     public Alarms alarms() {
         return alarms;
     }
 
-    /** Builds large replies, one at a time, and only while there is memory for them. */
-    public SideThread background() {
-        return background;
+    /** For the node's own long tasks. A request's go to its caller's share. */
+    public Executor background() {
+        return shares.background();
     }
 
-    /** Checks batches that inflate too far to be checked on the loop. Apart, so that writes never wait for reports. */
-    public Executor inspector() {
-        return inspector;
-    }
-
-    RequestMemory memoryFor(ApiKeys key) {
-        return key == ApiKeys.PRODUCE || key == ApiKeys.FETCH ? messages : questions;
+    boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
     }
 
     /** A clock for deadlines that costs nothing to read, and stands still while this process does. */
@@ -149,8 +127,7 @@ public final class Loop implements Executor {
     }
 
     void stopSideThreads() {
-        background.stop();
-        inspector.stop();
+        shares.stop();
     }
 
     private void scheduleTurn() {
@@ -204,6 +181,7 @@ public final class Loop implements Executor {
 
     private void enforceDeadlines() {
         seconds++;
+        shares.forgetIdleTenants();
         connections.stream()
                 .filter(Connection::isOverdue)
                 .toList()

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.net.share.ReplyMemory;
 
 /** A connection's requests in the order that they came, and their replies on the way to the socket. */
 final class Outbox {
@@ -17,6 +18,7 @@ final class Outbox {
     private final Loop loop;
     private final Runnable onDrained;
     private final Deque<Exchange> exchanges = new ArrayDeque<>(2);
+    private ReplyMemory memory;
     private int finishedCount;
     private long encodedBytes;
     private long bytesInSocket;
@@ -24,10 +26,21 @@ final class Outbox {
     private boolean flushing;
 
     /** @param onDrained called when the socket takes a write that it couldn't take at once */
-    Outbox(Channel channel, Loop loop, Runnable onDrained) {
+    Outbox(Channel channel, Loop loop, ReplyMemory memory, Runnable onDrained) {
+        this.memory = memory;
         this.channel = channel;
         this.loop = loop;
         this.onDrained = onDrained;
+    }
+
+    void moveTo(ReplyMemory other) {
+        memory.add(-encodedBytes);
+        other.add(encodedBytes);
+        memory = other;
+    }
+
+    void clientLeft() {
+        exchanges.forEach(Exchange::clientLeft);
     }
 
     void expect(Exchange exchange) {
@@ -90,7 +103,7 @@ final class Outbox {
 
     private void charge(long bytes) {
         encodedBytes += bytes;
-        loop.replies().add(bytes);
+        memory.add(bytes);
     }
 
     /** The API of the unfinished requests, if there are any. They are never of two. */
@@ -100,8 +113,7 @@ final class Outbox {
     }
 
     boolean isBacklogged() {
-        return encodedBytes > BACKLOG_BYTES
-                || (bytesInSocket > 0 && loop.replies().isExhausted());
+        return encodedBytes > BACKLOG_BYTES || (bytesInSocket > 0 && memory.isExhausted());
     }
 
     boolean isEmpty() {

@@ -1,6 +1,7 @@
 package quire.kafka.net;
 
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /** Reads a large frame in large steps, and otherwise little that a pause would leave waiting in memory. */
@@ -10,17 +11,17 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     private static final int LARGEST_BYTES = 256 << 10;
 
     private final IntSupplier expectedBytes;
-    private final RequestMemory memory;
+    private final BooleanSupplier isMemoryScarce;
     private final int leastBytes;
 
     /**
      * @param expectedBytes negative unless memory is set aside for them
      * @param encrypted if so, a frame's last byte may lie at the far end of a TLS record
      */
-    ReadSizes(IntSupplier expectedBytes, RequestMemory memory, boolean encrypted) {
+    ReadSizes(IntSupplier expectedBytes, BooleanSupplier isMemoryScarce, boolean encrypted) {
         super(READS_PER_TURN);
         this.expectedBytes = expectedBytes;
-        this.memory = memory;
+        this.isMemoryScarce = isMemoryScarce;
         this.leastBytes = encrypted ? USUAL_BYTES : 1;
     }
 
@@ -33,7 +34,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
                 if (expected >= 0) {
                     return Math.clamp(expected, leastBytes, LARGEST_BYTES);
                 }
-                return memory.isScarce() ? Connection.EARNEST_BYTES : USUAL_BYTES;
+                return isMemoryScarce.getAsBoolean() ? Connection.EARNEST_BYTES : USUAL_BYTES;
             }
         };
     }

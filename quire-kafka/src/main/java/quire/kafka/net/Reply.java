@@ -41,10 +41,16 @@ final class Reply implements Writable {
         this.allocator = allocator;
     }
 
-    static Reply encode(RequestHeader request, ApiMessage response, short version, ByteBufAllocator allocator) {
-        var cache = new ObjectSerializationCache();
+    /** @param bodyBytes the response's size, which was worked out with this cache */
+    static Reply encode(
+            RequestHeader request,
+            ApiMessage response,
+            short version,
+            ObjectSerializationCache cache,
+            int bodyBytes,
+            ByteBufAllocator allocator) {
         boolean flexible = request.apiKey().responseHeaderVersion(version) > 0;
-        Reply reply = new Reply(8 + (flexible ? 1 : 0) + response.size(cache, version), allocator);
+        Reply reply = new Reply(8 + (flexible ? 1 : 0) + bodyBytes, allocator);
         try {
             reply.writeInt(reply.sizeBytes - 4);
             reply.writeInt(request.correlationId());

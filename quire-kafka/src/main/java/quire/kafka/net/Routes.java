@@ -90,6 +90,6 @@ public final class Routes {
         if (!key.isVersionSupported(exchange.version())) {
             throw reason;
         }
-        exchange.reply(Codec.errorReply(exchange.header(), body, reason));
+        exchange.reply(Codec.errorReply(exchange, body, reason));
     }
 }

@@ -6,7 +6,7 @@
  * through its mailbox.
  *
  * <p>A request's way: {@code Connection} reads it into the {@code Inbox}; {@code Intake} finds its {@code Route} and
- * reserves memory for it; the route's {@code Endpoint} serves it and finishes its {@code Exchange}; the {@code Outbox}
+ * reserves its {@code Demand} in its tenant's {@link quire.kafka.net.share.Share}; the route's {@code Endpoint} serves it and finishes its {@code Exchange}; the {@code Outbox}
  * sends the {@code Reply} once all earlier ones have gone.
  */
 package quire.kafka.net;

@@ -1,21 +1,21 @@
 package quire.kafka.produce;
 
 import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.kafka.cluster.Directory;
 import quire.kafka.net.Alarms;
-import quire.kafka.net.Codec;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Route;
+import quire.kafka.screen.ExcessiveRequestException;
 
 /** One connection's Produce requests. */
 public final class ProduceApi implements Endpoint {
     /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
     private static final int MAX_FRAME_BYTES = 32 << 20;
 
-    private static final int MAX_FIELDS = 250_000;
     /** librdkafka sends a request for each partition, and all of them should share a commit. */
     private static final int MAX_UNANSWERED = 4096;
 
@@ -38,7 +38,33 @@ public final class ProduceApi implements Endpoint {
 
     @Override
     public void serve(Exchange exchange, ByteBuffer body) {
-        ProduceRequestData request = Codec.parse(new ProduceRequestData(), body, exchange.version(), MAX_FIELDS);
-        new ProduceCall(exchange, request, directory, refused).start();
+        try {
+            prepare(exchange, body).start();
+        } catch (ExcessiveRequestException _) {
+            prepareBesideLoop(
+                    exchange, ByteBuffer.allocate(body.remaining()).put(body).flip());
+        }
+    }
+
+    private ProduceCall prepare(Exchange exchange, ByteBuffer body) {
+        return new ProduceCall(exchange, exchange.parse(new ProduceRequestData(), body), directory, refused);
+    }
+
+    /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */
+    private void prepareBesideLoop(Exchange exchange, ByteBuffer body) {
+        exchange.holdOthersBack();
+        CompletableFuture.supplyAsync(() -> prepare(exchange, body), exchange::inspect)
+                .whenCompleteAsync(
+                        (call, failure) -> {
+                            exchange.letOthersStart();
+                            if (failure == null) {
+                                call.start();
+                            } else if (failure.getCause() instanceof ExcessiveRequestException excess) {
+                                exchange.refuse(body, excess);
+                            } else {
+                                exchange.giveUp(failure.toString());
+                            }
+                        },
+                        exchange.loop());
     }
 }

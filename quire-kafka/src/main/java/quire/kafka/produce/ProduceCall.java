@@ -7,6 +7,7 @@ import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -23,13 +24,16 @@ import quire.model.Topic;
 /**
  * One Produce request: validate, locate, append, answer.
  *
- * <p>Usually the first three happen at once on the loop. But a batch that inflates far is checked on another thread, one
+ * <p>Usually the first three happen at once on the loop. But a request that is huge or inflates far is checked on another thread, one
  * whose leader is a suspect waits for the controller's verdict, and one for an unknown topic waits for a catalog sync.
  * The connection's later requests then wait too, so batches always reach the engine in the order that they were sent.
  */
 final class ProduceCall {
     /** About a fifth of a millisecond of decompression. */
     private static final int INFLATION_ON_LOOP_BYTES = 256 << 10;
+
+    /** Takes a few milliseconds to check if every record is tiny. */
+    private static final int SENT_ON_LOOP_BYTES = 2 << 20;
 
     private final Exchange exchange;
     private final Directory directory;
@@ -40,6 +44,7 @@ final class ProduceCall {
     /** One for each append, and one for the loop until it has made them all. */
     private final AtomicInteger unfinished = new AtomicInteger(1);
 
+    private long sentBytes;
     private int validated;
     private boolean holdingOthers;
 
@@ -60,21 +65,34 @@ final class ProduceCall {
                     write.refuse(Errors.INVALID_REQUIRED_ACKS, null);
                 } else {
                     write.copyBatch(data.records(), exchange.version());
+                    sentBytes += write.batch == null ? 0 : write.batch.length;
                 }
             }
         }
     }
 
     void start() {
-        if (validate(new Inflation(INFLATION_ON_LOOP_BYTES), false)) {
+        if (sentBytes <= SENT_ON_LOOP_BYTES && validate(INFLATION_ON_LOOP_BYTES, false)) {
             locate();
             return;
         }
         holdOthersBack();
-        exchange.loop().inspector().execute(() -> {
-            validate(new Inflation(Inflation.MAX_BYTES), true);
-            exchange.loop().execute(this::locate);
+        exchange.inspect(() -> {
+            // A producer that wants no reply has no reason to stay, but one that is over its quota must.
+            if (exchange.isAbandoned() && (wantsReply || exchange.allowance().workDebtMillis(ApiKeys.PRODUCE) > 0)) {
+                exchange.loop().execute(() -> exchange.giveUp("it left before its batches were checked"));
+            } else {
+                validate(Inflation.MAX_BYTES, true);
+                exchange.loop().execute(this::locate);
+            }
         });
+    }
+
+    private boolean validate(int inflatedBytes, boolean lastChance) {
+        Inflation inflation = new Inflation(inflatedBytes);
+        boolean done = validate(inflation, lastChance);
+        exchange.allowance().chargeInflation(inflation.inflatedBytes(), sentBytes);
+        return done;
     }
 
     /** Returns false if it stopped for want of a larger allowance. */

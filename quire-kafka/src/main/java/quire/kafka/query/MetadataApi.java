@@ -16,7 +16,6 @@ import quire.broker.Standing;
 import quire.kafka.admin.TopicAdmin;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;
-import quire.kafka.net.Codec;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Route;
@@ -25,7 +24,6 @@ import quire.model.Topic;
 /** One connection's Metadata requests. */
 public final class MetadataApi implements Endpoint {
     private static final int MAX_FRAME_BYTES = 4 << 20;
-    private static final int MAX_FIELDS = 500_000;
     private static final int PARTITIONS_ON_LOOP = 1000;
     private static final int ASKS_BEFORE_NUDGE = 3;
     private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -48,7 +46,7 @@ public final class MetadataApi implements Endpoint {
     @Override
     public void serve(Exchange exchange, ByteBuffer body) {
         exchange.handle(body, false, kept -> {
-            var request = Codec.parse(new MetadataRequestData(), kept, exchange.version(), MAX_FIELDS);
+            var request = exchange.parse(new MetadataRequestData(), kept);
             boolean all = request.topics() == null
                     || (exchange.version() == 0 && request.topics().isEmpty());
             return all ? describeAll(exchange) : describe(exchange, request);

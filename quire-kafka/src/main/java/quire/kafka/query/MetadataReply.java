@@ -13,6 +13,7 @@ import org.apache.kafka.common.protocol.Errors;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;
+import quire.kafka.net.NamelessTopics;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;
@@ -26,6 +27,7 @@ final class MetadataReply {
     private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
     private final Topology topology;
+    private final NamelessTopics nameless = new NamelessTopics();
     private final MetadataResponseData response = new MetadataResponseData();
     private final Int2ObjectMap<MetadataResponsePartition> byJournal = new Int2ObjectOpenHashMap<>();
 
@@ -46,6 +48,7 @@ final class MetadataReply {
     }
 
     MetadataResponseData response() {
+        nameless.restore();
         return response;
     }
 
@@ -60,11 +63,9 @@ final class MetadataReply {
 
     void addMissing(MetadataRequestTopic wanted, Errors error, short version) {
         boolean needsName = wanted.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES;
-        response.topics()
-                .add(new MetadataResponseTopic()
-                        .setName(needsName ? "" : wanted.name())
-                        .setTopicId(wanted.topicId())
-                        .setErrorCode(error.code()));
+        var topic = new MetadataResponseTopic().setTopicId(wanted.topicId()).setErrorCode(error.code());
+        nameless.name(needsName ? "" : wanted.name(), topic::setName);
+        response.topics().add(topic);
     }
 
     private MetadataResponsePartition describe(int journal) {

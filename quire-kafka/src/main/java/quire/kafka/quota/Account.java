@@ -43,8 +43,22 @@ final class Account {
     }
 
     synchronized void spend(Quota rate, long amount) {
+        count(rate, amount);
+        owe(rate, amount);
+    }
+
+    /** For the bill alone. */
+    synchronized void count(Quota rate, long amount) {
         totals[rate.ordinal()] += amount;
+    }
+
+    /** Against the quota alone. */
+    synchronized void owe(Quota rate, long amount) {
         buckets[rate.ordinal()].spend(amount, limit(rate), System.nanoTime());
+    }
+
+    synchronized long maxPartitions() {
+        return limit(Quota.PARTITIONS);
     }
 
     synchronized int waitMillis(Quota rate) {

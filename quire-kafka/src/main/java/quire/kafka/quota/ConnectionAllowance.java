@@ -23,6 +23,13 @@ public final class ConnectionAllowance {
             ApiKeys.DELETE_GROUPS,
             ApiKeys.OFFSET_DELETE);
 
+    /** What costs as much as one more request. */
+    private static final int ITEMS_PER_REQUEST = 128;
+
+    private static final int BYTES_PER_REQUEST = 16 << 10;
+    private static final int NANOS_PER_REQUEST = 50_000;
+    private static final int FREE_COMPRESSION_RATIO = 4;
+
     private final Accounts accounts;
     private @Nullable Account own;
 
@@ -57,15 +64,65 @@ public final class ConnectionAllowance {
         return accounts.areKept();
     }
 
-    public void chargeRequest() {
-        if (own != null) {
-            own.spend(Quota.REQUESTS, 1);
+    /** Whether a tenant has logged in. */
+    public boolean isTenants() {
+        return own != null;
+    }
+
+    public long maxPartitions() {
+        return own == null ? Long.MAX_VALUE : own.maxPartitions();
+    }
+
+    /**
+     * Before the request is parsed. A Produce request pays for all its bytes, whether or not they come to be stored.
+     *
+     * @return the {@link #workDebtMillis} that this leaves
+     */
+    public int chargeRequest(ApiKeys key, int frameBytes, int items) {
+        if (own == null) {
+            return 0;
+        }
+        boolean isWrite = key == ApiKeys.PRODUCE;
+        own.spend(Quota.REQUESTS, 1 + items / ITEMS_PER_REQUEST + (isWrite ? 0 : frameBytes / BYTES_PER_REQUEST));
+        if (isWrite) {
+            own.owe(Quota.BYTES_IN, frameBytes);
+        }
+        return workDebtMillis(key);
+    }
+
+    /** The debt of the quota that pays for such a request's work beside the event loops. Any thread may ask. */
+    public int workDebtMillis(ApiKeys key) {
+        return debt(own, key == ApiKeys.PRODUCE ? Quota.BYTES_IN : Quota.REQUESTS);
+    }
+
+    /** For items that a reply goes through though its request didn't list them. */
+    public void chargeItems(int items) {
+        if (own != null && items >= ITEMS_PER_REQUEST) {
+            own.spend(Quota.REQUESTS, items / ITEMS_PER_REQUEST);
         }
     }
 
+    /** For work beside the event loops. Any thread may call this. */
+    public void chargeTime(long cpuNanos) {
+        if (own != null) {
+            own.owe(Quota.REQUESTS, cpuNanos / NANOS_PER_REQUEST);
+        }
+    }
+
+    /** Batches cost their size, or a part of what they inflate to if that is more. Any thread may call this. */
+    public void chargeInflation(long inflatedBytes, long sentBytes) {
+        long more = inflatedBytes / FREE_COMPRESSION_RATIO - sentBytes;
+        if (own != null && more > 0) {
+            own.owe(Quota.BYTES_IN, more);
+        }
+    }
+
+    /** A tenant's own request has been held against its quota already, so the batch is only added to its bill. */
     public void chargeWrite(Topic topic, int bytes) {
-        if (isMetered()) {
-            writer = charge(accountOf(topic), Quota.BYTES_IN, bytes, writer);
+        if (own != null) {
+            own.count(Quota.BYTES_IN, bytes);
+        } else if (isMetered()) {
+            writer = charge(accounts.of(topic.tenant()), Quota.BYTES_IN, bytes, writer);
         }
     }
 

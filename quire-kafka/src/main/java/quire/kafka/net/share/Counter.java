@@ -1,4 +1,4 @@
-package quire.kafka.net;
+package quire.kafka.net.share;
 
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,0 +1,123 @@
+package quire.kafka.net;
+
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.kafka.cluster.StaleMetadataException;
+import quire.kafka.net.share.ReplyMemory;
+import quire.kafka.screen.ExcessiveRequestException;
+import quire.kafka.screen.Screen;
+
+/**
+ * Serves a request whose answer comes as a future. Whichever of the request and the reply is large is dealt with in the
+ * caller's background queue, where a reply waits until there is memory for it.
+ */
+final class AsyncCall {
+    private static final Logger LOG = LoggerFactory.getLogger(AsyncCall.class);
+    private static final int LARGE_REQUEST_BYTES = 16 << 10;
+    private static final int LARGE_REPLY_BYTES = 1 << 20;
+    private static final long MAX_REPLY_BYTES = Runtime.getRuntime().maxMemory() / 4;
+    private static final long MAX_TENANTS_REPLY_BYTES = MAX_REPLY_BYTES / 8;
+
+    private final Exchange exchange;
+    /** From which to word an error. */
+    private volatile ByteBuffer body;
+
+    AsyncCall(Exchange exchange, ByteBuffer body) {
+        this.exchange = exchange;
+        this.body = ByteBuffer.allocate(body.remaining()).put(body).flip();
+    }
+
+    void start(boolean largeAnyway, Function<ByteBuffer, CompletableFuture<? extends ApiMessage>> handler) {
+        if (!largeAnyway && body.remaining() < LARGE_REQUEST_BYTES) {
+            call(handler);
+            return;
+        }
+        exchange.expectLargeReply();
+        exchange.holdOthersBack();
+        exchange.inBackground(() -> {
+            unlessAbandoned(() -> call(handler));
+            exchange.loop().execute(exchange::letOthersStart);
+        });
+    }
+
+    private void call(Function<ByteBuffer, CompletableFuture<? extends ApiMessage>> handler) {
+        CompletableFuture<? extends ApiMessage> answer;
+        try {
+            answer = handler.apply(body);
+        } catch (ExcessiveRequestException e) {
+            answer = CompletableFuture.failedFuture(e);
+        }
+        ApiKeys key = exchange.header().apiKey();
+        if (!answer.isDone() && (key == ApiKeys.JOIN_GROUP || key == ApiKeys.SYNC_GROUP)) {
+            // These wait for the group's other members, which can take days. Their errors name none of their items.
+            body = Screen.of(key, exchange.version()).excerpt(body);
+            exchange.loop().execute(exchange::waitForOtherClients);
+        }
+        answer.whenComplete((response, failure) -> {
+            if (failure != null && Errors.maybeUnwrapException(failure) instanceof StaleMetadataException stale) {
+                exchange.loop().execute(() -> exchange.giveUp(stale.toString()));
+                return;
+            }
+            Runnable reply = () -> unlessAbandoned(() -> reply(failure == null ? response : errorReply(failure)));
+            if (!exchange.isLarge()) {
+                exchange.loop().execute(reply);
+            } else if (exchange.isInBackground()) {
+                // At once, so that half-finished replies don't pile up in the queue.
+                reply.run();
+            } else {
+                exchange.inBackground(reply);
+            }
+        });
+    }
+
+    private void reply(ApiMessage response) {
+        try {
+            var sizes = new ObjectSerializationCache();
+            int bytes = response.size(sizes, exchange.version());
+            if (bytes > (exchange.allowance().isTenants() ? MAX_TENANTS_REPLY_BYTES : MAX_REPLY_BYTES)) {
+                reply(errorReply(new ExcessiveRequestException(
+                        "The reply would have %d bytes. Ask for less at a time.".formatted(bytes))));
+            } else if (!exchange.isInBackground() && isTooMuchForNow(bytes)) {
+                exchange.inBackground(() -> unlessAbandoned(() -> reply(response)));
+            } else {
+                exchange.finishFromAnyThread(exchange.encode(response, sizes, bytes));
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Could not encode the reply to {}", exchange.header().apiKey(), e);
+            throw e;
+        }
+    }
+
+    private boolean isTooMuchForNow(int bytes) {
+        return bytes > LARGE_REPLY_BYTES
+                || (bytes > ReplyMemory.LIGHT_BYTES && exchange.replies().isExhausted());
+    }
+
+    private ApiMessage errorReply(Throwable failure) {
+        Throwable cause = Errors.maybeUnwrapException(failure);
+        if (!(cause instanceof ApiException)) {
+            LOG.error("Could not serve {}", exchange.header().apiKey(), cause);
+        }
+        return Codec.errorReply(exchange, body, cause);
+    }
+
+    private void unlessAbandoned(Runnable step) {
+        if (exchange.isAbandoned()) {
+            exchange.finishFromAnyThread(null);
+            return;
+        }
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            exchange.loop().execute(() -> exchange.giveUp(e.toString()));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package quire.kafka.net.share;
+
+/**
+ * A share of the memory for replies, from when they are read or built until their sockets take them. Any thread may ask
+ * how full it is.
+ */
+public final class ReplyMemory extends MemoryShare<Runnable> {
+    /** A reply this small is sent even when the share is exhausted. */
+    public static final int LIGHT_BYTES = 32 << 10;
+
+    private static final int LEAST_BYTES = 256 << 10;
+    private static final int MOST_PER_REPLY = 8 << 20;
+
+    private final boolean isTenants;
+
+    /** @param isTenants false for the one share of all the connections that no tenant has logged in on */
+    ReplyMemory(MemoryPool pool, boolean isTenants) {
+        super(pool);
+        this.isTenants = isTenants;
+    }
+
+    public void add(long bytes) {
+        hold(bytes);
+    }
+
+    /** Runs the task once memory isn't scarce and those that came before it have had some. */
+    public void joinLine(Runnable task) {
+        enqueue(task, false);
+        pool.callWaitingSoon();
+    }
+
+    public void leaveLine(Runnable task) {
+        dequeue(task);
+    }
+
+    @Override
+    void callNext() {
+        if (!line.isEmpty() && !isScarce()) {
+            Runnable next = line.getFirst();
+            dequeue(next);
+            next.run();
+        }
+    }
+
+    /** How large one reply should be just now. It shrinks as memory fills. */
+    public int allowance() {
+        return Math.clamp((limit() - held()) / 4, LIGHT_BYTES, MOST_PER_REPLY);
+    }
+
+    public boolean affords(int replyBytes) {
+        return !isExhausted() || (replyBytes <= LIGHT_BYTES && !isFull());
+    }
+
+    public boolean isScarce() {
+        return held() > limit() / 2;
+    }
+
+    /** Each share may go over by one large reply, so a crowd of them can exhaust the pool for all. */
+    public boolean isExhausted() {
+        return held() >= limit() || pool.used.get() > 4 * pool.limit;
+    }
+
+    /** Light replies add up too, over a tenant's many connections. */
+    public boolean isFull() {
+        return isTenants && held() >= limit() * 4 / 3;
+    }
+
+    private long limit() {
+        return Math.max(LEAST_BYTES, isTenants ? room() / 2 : room());
+    }
+}

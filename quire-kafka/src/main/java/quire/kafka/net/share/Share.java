@@ -1,0 +1,28 @@
+package quire.kafka.net.share;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the connections of one caller may take of one event loop.
+ *
+ * @param messages for Produce and Fetch requests
+ * @param questions for the other APIs. Apart, so that a monitoring tool's huge question never pauses a producer.
+ * @param background parses large requests and builds large replies
+ * @param inspector checks batches that are too much for the loop. Apart, so that writes never wait for reports.
+ * @param time null unless the caller is a tenant
+ */
+public record Share(
+        RequestMemory messages,
+        RequestMemory questions,
+        ReplyMemory replies,
+        SideQueue background,
+        SideQueue inspector,
+        @Nullable LoopTime time) {
+    boolean isIdle() {
+        return messages.isIdle()
+                && questions.isIdle()
+                && replies.held() == 0
+                && background.isIdle()
+                && inspector.isIdle();
+    }
+}

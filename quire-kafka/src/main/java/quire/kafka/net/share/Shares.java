@@ -1,0 +1,113 @@
+package quire.kafka.net.share;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's pools, and who has a {@link Share} of them. Operators, and everybody while authentication is off, are
+ * one caller, but each of their connections has its own request memory, so that a flood is paused before a quiet client.
+ */
+public final class Shares {
+    /** A caller has two queues, so two callers can't take them all. */
+    private static final int SIDE_THREADS = 5;
+
+    private static final class Member {
+        final Share share;
+        int connections;
+
+        Member(Share share) {
+            this.share = share;
+        }
+    }
+
+    private final MemoryPool messages;
+    private final MemoryPool questions;
+    private final MemoryPool replies;
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            SIDE_THREADS,
+            SIDE_THREADS,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("kafka-side", true),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final Executor afterOthers;
+    private final Map<String, Member> byTenant = new HashMap<>();
+    private final ReplyMemory commonReplies;
+    private final SideQueue commonBackground = new SideQueue(threads);
+    private final SideQueue commonInspector = new SideQueue(threads);
+
+    /** @param afterOthers runs a task on the loop, and lets it look at its sockets between long ones */
+    public Shares(long memoryBytes, Executor loop, Executor afterOthers) {
+        this.afterOthers = afterOthers;
+        messages = new MemoryPool(memoryBytes, loop);
+        questions = new MemoryPool(memoryBytes / 2, loop);
+        replies = new MemoryPool(memoryBytes, loop);
+        commonReplies = new ReplyMemory(replies, false);
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    /** For a new connection, which must {@link #leave} in the end. */
+    public Share join(@Nullable String tenant) {
+        if (tenant == null) {
+            return new Share(
+                    new RequestMemory(messages, null),
+                    new RequestMemory(questions, null),
+                    commonReplies,
+                    commonBackground,
+                    commonInspector,
+                    null);
+        }
+        Member member = byTenant.computeIfAbsent(tenant, this::admit);
+        member.connections++;
+        return member.share;
+    }
+
+    private Member admit(String tenant) {
+        return new Member(new Share(
+                new RequestMemory(messages, tenant),
+                new RequestMemory(questions, tenant),
+                new ReplyMemory(replies, true),
+                new SideQueue(threads),
+                new SideQueue(threads),
+                new LoopTime(afterOthers)));
+    }
+
+    public void leave(@Nullable String tenant) {
+        if (byTenant.get(tenant) instanceof Member member) {
+            member.connections--;
+        }
+    }
+
+    /** A share outlasts its connections while it holds anything, or reconnecting would be a way to get another. */
+    public void forgetIdleTenants() {
+        byTenant.values().removeIf(member -> member.connections == 0 && member.share.isIdle());
+    }
+
+    /** For the node's own long tasks. Any thread may call this, and the rest. */
+    public Executor background() {
+        return commonBackground;
+    }
+
+    public long requestBytes() {
+        return messages.used.get() + questions.used.get();
+    }
+
+    public long replyBytes() {
+        return replies.used.get();
+    }
+
+    public long waitingRequests() {
+        return messages.waiters.get() + questions.waiters.get();
+    }
+
+    public void stop() {
+        threads.shutdownNow();
+    }
+}

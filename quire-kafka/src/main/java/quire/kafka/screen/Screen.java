@@ -1,0 +1,106 @@
+package quire.kafka.screen;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Message;
+import org.apache.kafka.common.protocol.types.Schema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Examines the bytes of one version of one kind of message. An item is an element of a
+ * list, or a tagged field. Every method throws {@link InvalidRequestException} if the message is malformed.
+ */
+public final class Screen {
+    /** Enough to name 150,000 partitions, each of its own topic, in any request. */
+    public static final int MAX_ITEMS = 400_000;
+
+    /** An event loop gets through so many in some 10 ms. */
+    public static final int ITEMS_ON_LOOP = 16 << 10;
+
+    /** However they repeat or collide, so few cost little. */
+    public static final int FEW_ITEMS = 128;
+
+    private static final ClassValue<@Nullable Screen[]> BY_TYPE = new ClassValue<>() {
+        @Override
+        protected @Nullable Screen[] computeValue(Class<?> type) {
+            try {
+                KeyedLists keyed = type.getSimpleName().endsWith("RequestData")
+                        ? new KeyedLists(type, Class.forName(type.getName().replace("RequestData", "ResponseData")))
+                        : new KeyedLists(type);
+                return Arrays.stream((Schema[]) type.getField("SCHEMAS").get(null))
+                        .map(schema -> schema == null ? null : new Screen(schema, keyed))
+                        .toArray(Screen[]::new);
+            } catch (ReflectiveOperationException e) {
+                throw new IllegalStateException("the codec has changed where it keeps the schemas of " + type, e);
+            }
+        }
+    };
+
+    /** Void for the APIs that Kafka has withdrawn. */
+    private static final Class<?>[] REQUEST_TYPES = Arrays.stream(ApiKeys.values())
+            .map(key -> key.hasValidVersion() ? key.messageType.newRequest().getClass() : Void.class)
+            .toArray(Class<?>[]::new);
+
+    private final Shape shape;
+    private final KeyedLists keyed;
+
+    private Screen(Schema schema, KeyedLists keyed) {
+        shape = Shape.of(schema);
+        this.keyed = keyed;
+    }
+
+    public static Screen of(Class<? extends Message> type, short version) {
+        return find(type, version);
+    }
+
+    public static Screen of(ApiKeys key, short version) {
+        return find(REQUEST_TYPES[key.ordinal()], version);
+    }
+
+    private static Screen find(Class<?> type, short version) {
+        @Nullable Screen[] versions = type == Void.class ? new Screen[0] : BY_TYPE.get(type);
+        Screen screen = version >= 0 && version < versions.length ? versions[version] : null;
+        if (screen == null) {
+            throw new InvalidRequestException("there is no version " + version + " of " + type.getSimpleName());
+        }
+        return screen;
+    }
+
+    /**
+     * Takes a few nanoseconds an item, so it may run on an event loop.
+     *
+     * @throws ExcessiveRequestException if there are more than {@code maxItems}
+     */
+    public int countItems(ByteBuffer message, int maxItems) {
+        SchemaWalk walk = new SchemaWalk(message, maxItems);
+        walk.value(shape);
+        return walk.items;
+    }
+
+    /** Moves the position past the message, which something else follows. */
+    public void skip(ByteBuffer message, int maxItems) {
+        SchemaWalk walk = new SchemaWalk(message, maxItems);
+        walk.value(shape);
+        message.position(walk.at);
+    }
+
+    /**
+     * Returns only if the message can be parsed and answered in time that is linear in its size.
+     *
+     * @param partitions how many the caller may have, or {@link Long#MAX_VALUE}
+     * @throws ExcessiveRequestException if it has too many items, repeats or collisions
+     */
+    public void check(ByteBuffer message, long partitions) {
+        int items = countItems(message, MAX_ITEMS);
+        if (items > FEW_ITEMS) {
+            new KeyCheck(message, items, partitions, keyed).check(shape);
+        }
+    }
+
+    /** The message with only its first few items, from which to word a refusal. */
+    public ByteBuffer excerpt(ByteBuffer message) {
+        return Excerpt.of(shape, message);
+    }
+}

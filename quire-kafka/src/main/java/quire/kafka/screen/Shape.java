@@ -1,0 +1,115 @@
+package quire.kafka.screen;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.protocol.types.CompactArrayOf;
+import org.apache.kafka.common.protocol.types.Schema;
+import org.apache.kafka.common.protocol.types.TaggedFields;
+import org.apache.kafka.common.protocol.types.Type;
+
+/** One of Kafka's schema types, reduced to what it takes to step over a value of it. */
+final class Shape {
+    enum Kind {
+        FIXED,
+        STRING,
+        BYTES,
+        LIST,
+        STRUCT,
+        NULLABLE,
+        TAGS
+    }
+
+    static final Shape INT8 = fixed(1);
+    static final Shape INT32 = fixed(4);
+    static final Shape UUID = fixed(16);
+
+    final Kind kind;
+    /** Of a fixed value, or else of its length, which is a varint if this is 0. */
+    final int bytes;
+    /** A struct's fields, or the one thing that a list or a nullable holds. */
+    final Shape[] parts;
+    /** The leading fields by which a list's elements differ. Empty if only their positions tell them apart. */
+    final Shape[] key;
+
+    final Map<Integer, Shape> knownTags = new HashMap<>(0);
+
+    private Shape(Kind kind, int bytes, List<Shape> parts, List<Shape> key) {
+        this.kind = kind;
+        this.bytes = bytes;
+        this.parts = parts.toArray(Shape[]::new);
+        this.key = key.toArray(Shape[]::new);
+    }
+
+    /** @throws IllegalArgumentException if the codec has gained a type that we can't step over */
+    static Shape of(Type type) {
+        if (type instanceof Schema schema) {
+            Shape struct = new Shape(Kind.STRUCT, 0, joinFixed(fieldsOf(schema)), List.of());
+            return schema.isNullable() ? new Shape(Kind.NULLABLE, 0, List.of(struct), List.of()) : struct;
+        }
+        if (type instanceof TaggedFields tagged) {
+            Shape tags = plain(Kind.TAGS, 0);
+            tagged.fields().forEach((tag, field) -> tags.knownTags.put(tag, of(field.type)));
+            return tags;
+        }
+        if (type.isArray()) {
+            Type element = type.arrayElementType().orElseThrow();
+            List<Shape> key = keyOf(element instanceof Schema schema ? fieldsOf(schema) : List.of(of(element)));
+            return new Shape(Kind.LIST, type instanceof CompactArrayOf ? 0 : 4, List.of(of(element)), key);
+        }
+        return switch (type.toString().replace("NULLABLE_", "")) {
+            case "INT8" -> INT8;
+            case "INT32" -> INT32;
+            case "UUID" -> UUID;
+            case "BOOLEAN" -> fixed(1);
+            case "INT16", "UINT16" -> fixed(2);
+            case "UINT32" -> fixed(4);
+            case "INT64", "FLOAT64" -> fixed(8);
+            case "STRING" -> plain(Kind.STRING, 2);
+            case "COMPACT_STRING" -> plain(Kind.STRING, 0);
+            case "BYTES", "RECORDS" -> plain(Kind.BYTES, 4);
+            case "COMPACT_BYTES", "COMPACT_RECORDS" -> plain(Kind.BYTES, 0);
+            default -> throw new IllegalArgumentException("the codec has a new type, " + type);
+        };
+    }
+
+    private static List<Shape> fieldsOf(Schema schema) {
+        return Arrays.stream(schema.fields()).map(field -> of(field.def.type)).toList();
+    }
+
+    /** An index; or a name or an id, with a second one or a one-byte type beside it. */
+    private static List<Shape> keyOf(List<Shape> fields) {
+        if (fields.isEmpty()) {
+            return fields;
+        }
+        Shape first = fields.getFirst();
+        Shape second = fields.size() > 1 ? fields.get(1) : INT32;
+        if ((first.isName() && (second.isName() || second == INT8)) || (first == INT8 && second.isName())) {
+            return List.of(first, second);
+        }
+        return first.isName() || first == INT32 ? List.of(first) : List.of();
+    }
+
+    private static List<Shape> joinFixed(List<Shape> fields) {
+        List<Shape> joined = new ArrayList<>();
+        for (Shape field : fields) {
+            boolean joins = field.kind == Kind.FIXED && !joined.isEmpty() && joined.getLast().kind == Kind.FIXED;
+            joined.add(joins ? fixed(joined.removeLast().bytes + field.bytes) : field);
+        }
+        return joined;
+    }
+
+    private boolean isName() {
+        return kind == Kind.STRING || this == UUID;
+    }
+
+    private static Shape fixed(int bytes) {
+        return plain(Kind.FIXED, bytes);
+    }
+
+    private static Shape plain(Kind kind, int bytes) {
+        return new Shape(kind, bytes, List.of(), List.of());
+    }
+}
