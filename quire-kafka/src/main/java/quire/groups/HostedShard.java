@@ -44,6 +44,7 @@ final class HostedShard implements GroupWork {
     final ShardLog log;
     final ShardTenants tenants;
     final GroupTimers timers;
+    final PatternTasks patterns;
     private final Library library;
     private final FairScheduler scheduler;
     private final GroupMemory memory;
@@ -63,6 +64,7 @@ final class HostedShard implements GroupWork {
         this.catalog = catalog;
         this.tenants = new ShardTenants(catalog.tenants(), log::fail);
         this.timers = new GroupTimers(library.timer(), memory, this, this::groupOfTimer);
+        this.patterns = new PatternTasks(this, library.matcher(), catalog);
     }
 
     void attach(GroupCoordinatorShard built) {
@@ -189,6 +191,9 @@ final class HostedShard implements GroupWork {
 
     private void measure(String groupId, boolean joined) {
         Group group = group(groupId);
+        if (group == null || group.isEmpty()) {
+            patterns.abandon(groupId);
+        }
         GroupUsage usage =
                 group == null ? log.index().find(groupId) : log.index().open(groupId);
         if (usage != null && usage.isLoaded()) {

@@ -16,7 +16,6 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.function.Function;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.metrics.Metrics;
@@ -55,6 +54,7 @@ record Library(
         GroupCoordinator service,
         CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime,
         FairScheduler scheduler,
+        PatternMatcher matcher,
         Timer timer,
         LibraryStorage storage) {
     private static final int HEARTBEAT_MILLIS = 3000;
@@ -76,7 +76,6 @@ record Library(
     static Library start(Topic shards, Catalog catalog, Duration expiryCheckInterval) {
         var scheduler = new FairScheduler(tenant -> logBytesPerSecond(catalog, tenant));
         var storage = new LibraryStorage(shards, scheduler);
-        var patterns = new PatternMatcher();
         Map<String, Object> settings = new HashMap<>(SETTINGS);
         settings.put(OFFSETS_RETENTION_CHECK_INTERVAL_MS_CONFIG, expiryCheckInterval.toMillis());
         GroupCoordinatorConfig config = GroupCoordinatorConfig.fromProps(settings);
@@ -96,8 +95,7 @@ record Library(
                 .withEventProcessor(scheduler)
                 // Required, but never used, so it never starts a thread.
                 .withExecutorService(Executors.newCachedThreadPool())
-                .withCoordinatorShardBuilderSupplier(() -> new ShardBuilder(
-                        config, groupConfigs, storage, shard -> new PatternTasks(shard, patterns, catalog)))
+                .withCoordinatorShardBuilderSupplier(() -> new ShardBuilder(config, groupConfigs, storage))
                 .withLoader(storage)
                 .withPartitionWriter(storage)
                 .withSerializer(storage)
@@ -113,7 +111,7 @@ record Library(
                 runtime, config, groupConfigs, groupMetrics, new NoShareGroups(), timer, time);
         library.startup(shards::partitionCount);
         scheduler.start();
-        return new Library(library, runtime, scheduler, timer, storage);
+        return new Library(library, runtime, scheduler, new PatternMatcher(), timer, storage);
     }
 
     /** A tenant's groups may write an eighth as much as its producers, but never so little that they can't work. */
@@ -153,17 +151,11 @@ record Library(
     /** Gives a shard its journal's time, and timers and background tasks that know their tenants. */
     private static final class ShardBuilder extends GroupCoordinatorShard.Builder {
         private final LibraryStorage storage;
-        private final Function<HostedShard, PatternTasks> tasks;
         private int shard;
 
-        ShardBuilder(
-                GroupCoordinatorConfig config,
-                GroupConfigManager groupConfigs,
-                LibraryStorage storage,
-                Function<HostedShard, PatternTasks> tasks) {
+        ShardBuilder(GroupCoordinatorConfig config, GroupConfigManager groupConfigs, LibraryStorage storage) {
             super(config, groupConfigs);
             this.storage = storage;
-            this.tasks = tasks;
         }
 
         @Override
@@ -178,7 +170,7 @@ record Library(
             HostedShard hosted = storage.shard(shard);
             withTime(new ElapsedTime(hosted.log::nowMillis));
             withTimer(hosted.timers);
-            withExecutor(tasks.apply(hosted));
+            withExecutor(hosted.patterns);
             withAuthorizerPlugin(Optional.empty());
             GroupCoordinatorShard built = super.build();
             hosted.attach(built);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorExecutor;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
@@ -20,6 +21,7 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
     private final PatternMatcher matcher;
     private final Catalog catalog;
     private final Set<String> scheduled = new HashSet<>();
+    private final Set<String> wanted = ConcurrentHashMap.newKeySet();
 
     PatternTasks(HostedShard shard, PatternMatcher matcher, Catalog catalog) {
         this.shard = shard;
@@ -35,14 +37,29 @@ final class PatternTasks implements CoordinatorExecutor<CoordinatorRecord> {
         }
         String groupId = turn.groupId();
         Caller caller = turn.caller();
-        matcher.match(Topic.tenantOf(groupId), () -> namesSeenBy(caller), shard::isActive, task)
+        wanted.add(groupId);
+        matcher.match(
+                        Topic.tenantOf(groupId),
+                        () -> namesSeenBy(caller),
+                        () -> shard.isActive() && wanted.contains(groupId),
+                        task)
                 .whenComplete((result, failure) -> shard.write(
                         groupId,
-                        () -> scheduled.remove(key) && hasRoomFor(groupId, result)
+                        () -> isStillWanted(key, groupId) && hasRoomFor(groupId, result)
                                 ? operation.onComplete(result, failure)
                                 : new CoordinatorResult<>(List.of()),
                         () -> {}));
         return true;
+    }
+
+    /** Stops matching for a group that has lost its members. */
+    void abandon(String groupId) {
+        wanted.remove(groupId);
+    }
+
+    private boolean isStillWanted(String key, String groupId) {
+        boolean wasScheduled = scheduled.remove(key);
+        return wanted.remove(groupId) && wasScheduled;
     }
 
     /** If not, the group keeps the topics that it has, and the library tries again at a later heartbeat. */

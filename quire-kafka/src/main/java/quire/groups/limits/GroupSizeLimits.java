@@ -121,7 +121,9 @@ final class GroupSizeLimits {
             }
             if (pattern != null && !pattern.isEmpty()) {
                 subscriptions += matches(group, pattern);
+                boolean replacesOwn = member != null && group.numSubscribedMembers(member.subscribedTopicRegex()) == 1;
                 if (group.numSubscribedMembers(pattern) == 0
+                        && !replacesOwn
                         && group.subscribedRegularExpressions().size() >= MAX_PATTERNS) {
                     throw Errors.INVALID_REGULAR_EXPRESSION.exception(
                             "A group's members may use at most " + MAX_PATTERNS + " different patterns.");
