@@ -1,5 +1,9 @@
 package quire.controller;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.Objects;
+
 import java.util.List;
 import quire.model.AdminCommand;
 import quire.model.Catalog;
@@ -27,11 +31,17 @@ public final class AdminCallers {
     private AdminCallers() {}
 
     public static String of(List<AdminCommand> commands, Catalog catalog) {
-        String first = of(commands.getFirst(), catalog);
-        return commands.stream().allMatch(command -> of(command, catalog).equals(first)) ? first : SEVERAL;
+        List<String> owners = commands.stream()
+                .map(command -> of(command, catalog))
+                .filter(Objects::nonNull)
+                .distinct()
+                .limit(2)
+                .toList();
+        return owners.size() == 1 ? owners.getFirst() : SEVERAL;
     }
 
-    private static String of(AdminCommand command, Catalog catalog) {
+    /** Null for a topic that is gone, or a tenant could escape its own turn by naming one that it has just deleted. */
+    private static @Nullable String of(AdminCommand command, Catalog catalog) {
         return switch (command) {
             case AdminCommand.CreateTopic create when create.name().equals(Topic.GROUPS) -> Topic.GROUPS;
             case AdminCommand.CreateTopic create -> Topic.tenantOf(create.name());
@@ -42,8 +52,8 @@ public final class AdminCallers {
         };
     }
 
-    private static String ownerOf(long topicNumber, Catalog catalog) {
-        return catalog.topic(topicNumber) instanceof Topic topic ? topic.tenant() : SEVERAL;
+    private static @Nullable String ownerOf(long topicNumber, Catalog catalog) {
+        return catalog.topic(topicNumber) instanceof Topic topic ? topic.tenant() : null;
     }
 
     /** Enough to create all that its quota allows, and delete it again. No more may wait on a node, or go unpaced. */

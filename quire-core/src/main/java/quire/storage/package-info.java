@@ -11,7 +11,8 @@
  * writing      StoredReplica, JournalTail, LogWriter, LogCache, LogFlusher
  * reading      PartitionReader, Memtable, RunIndex, RecordReader
  * restarting   Checkpointer, DiskRecovery, Replay
- * background   Housekeeper: Reclaimer and Split for space; Scrubber, IndexRebuild and HoleAudit for damage
+ * background   Housekeeper: Reclaimer and Split for space; Erasure for deleted topics;
+ *              Scrubber, IndexRebuild and HoleAudit for damage
  * </pre>
  */
 package quire.storage;
