@@ -19,13 +19,14 @@ are written in receipts, so a call far over the quota timed out rather than bein
 **A second way to starve others.** A deleted topic's name could be reused only once every leader had heard of the *latest*
 deletion, so a stream of deletions kept all names waiting. It is now tracked name by name.
 
-**Measured** on three secure nodes on a shared machine, with 5,000 messages a second of other traffic, in two runs:
+**Measured** on three secure nodes on a shared machine, with 5,000 messages a second of other traffic, in three runs:
 
 | | |
 |---|---|
 | 24 clients of one tenant creating, altering and deleting in a loop | about 55 topics a second |
-| An operator's call for 100,000 topics | all created, in 4.0 and 4.4 s |
-| A quiet tenant's creations beside all that | p99 22 and 24 ms; the slowest 112 and 968 ms |
+| An operator's call for 100,000 topics | all created, in 4.0 to 4.6 s |
+| A quiet tenant's creations beside all that | p99 22, 24 and 71 ms; the slowest 112, 968 and 224 ms |
+| Quiet tenants' writes | p99 15, 16 and 53 ms. A second loaded cluster shared the machine in the last run |
 | Changes of controller | none |
 
 We didn't find what delayed that one creation. Without the other traffic, the slowest in two more runs took 81 and 299 ms.

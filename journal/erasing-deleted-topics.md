@@ -15,7 +15,8 @@ That covers a node that was down, and replicas that have moved away. The count w
 which stopped being right when those numbers began to jump at each new controller.
 
 **The price.** A tenant that deletes a written topic every minute has every node give up its spares that often, and rewrite its
-newest segments. The rewriting is capped at 32 MiB a second, which is why the deadline grows with the store. We measured
-this only at 5 MB a second, where a quiet tenant's p99 stayed at 16 ms, and with topics that were never written to.
+newest segments. The rewriting is capped at 32 MiB a second, which is why the deadline grows with the store. We haven't measured
+such a tenant at the target's rate.
 
-On three small real nodes, a deleted topic's text was in no file after 11 s.
+**On three real nodes** taking 20 MB a second, with 300 to 400 MB each, a deleted topic's text was in no file after 7 s. A second
+topic, deleted just after that, took 26 s. Quiet tenants' p99 over that run was 29 ms.

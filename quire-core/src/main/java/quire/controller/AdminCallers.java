@@ -1,10 +1,8 @@
 package quire.controller;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Objects;
-
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
 import quire.model.Catalog;
 import quire.model.Quota;

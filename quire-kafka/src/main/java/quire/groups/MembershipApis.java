@@ -32,6 +32,9 @@ final class MembershipApis {
     private static final int LARGE_FRAME_BYTES = 2 << 20;
     private static final int PROMPT_HEARTBEAT_MILLIS = 250;
 
+    /** Not KAFKA_STORAGE_ERROR, which librdkafka retries without a word to the application. */
+    private static final Errors OUT_OF_SPACE = Errors.UNKNOWN_SERVER_ERROR;
+
     private final Coordinator coordinator;
 
     MembershipApis(Coordinator coordinator) {
@@ -53,7 +56,7 @@ final class MembershipApis {
 
     private CompletableFuture<JoinGroupResponseData> join(RequestContext context, JoinGroupRequestData request) {
         if (coordinator.isOutOfSpace(request.groupId())) {
-            return refuseForDiskSpace();
+            return CompletableFuture.failedFuture(OUT_OF_SPACE.exception());
         }
         JoinGroupRequestData normal = new JoinGroupRequest(request, context.version()).data();
         // The answer can take minutes, so what waits for it holds on to nothing of the request but this.
@@ -97,11 +100,6 @@ final class MembershipApis {
                         .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
     }
 
-    /** Not KAFKA_STORAGE_ERROR, which librdkafka retries without a word to the application. */
-    private static <T> CompletableFuture<T> refuseForDiskSpace() {
-        return CompletableFuture.failedFuture(Errors.UNKNOWN_SERVER_ERROR.exception("The cluster's disks are full."));
-    }
-
     /** Clients don't expect to hear of loading from SyncGroup or Heartbeat, and Java's would give up. */
     private static short unlessLoading(short errorCode, Errors instead) {
         return errorCode == Errors.COORDINATOR_LOAD_IN_PROGRESS.code() ? instead.code() : errorCode;
@@ -122,7 +120,9 @@ final class MembershipApis {
     private CompletableFuture<ConsumerGroupHeartbeatResponseData> consumerHeartbeat(
             RequestContext context, ConsumerGroupHeartbeatRequestData request) {
         if (request.memberEpoch() == 0 && coordinator.isOutOfSpace(request.groupId())) {
-            return refuseForDiskSpace();
+            return CompletableFuture.completedFuture(new ConsumerGroupHeartbeatResponseData()
+                    .setErrorCode(OUT_OF_SPACE.code())
+                    .setErrorMessage("The cluster's disks are full."));
         }
         return coordinator
                 .ask(

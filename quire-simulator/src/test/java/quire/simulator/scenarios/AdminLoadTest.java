@@ -81,14 +81,14 @@ class AdminLoadTest extends OneJournalStory {
     }
 
     @Test
-void namingATopicThatIsGoneDoesNotGetATenantAnOperatorsAllowance() {
-var results = cluster.await(ask(a, 3000, i -> i == 0 ? new DeleteTopic(0) : creation("mallory." + i, 1)));
+    void namingATopicThatIsGoneDoesNotGetATenantAnOperatorsAllowance() {
+        var results = cluster.await(ask(a, 3000, i -> i == 0 ? new DeleteTopic(0) : creation("mallory." + i, 1)));
 
-assertThat(results).allMatch(result -> result.code() == Code.OVER_QUOTA);
-}
+        assertThat(results).allMatch(result -> result.code() == Code.OVER_QUOTA);
+    }
 
-@Test
-void aCallThatOverrunsTheQuotaIsCarriedOutAsFarAsItFits() {
+    @Test
+    void aCallThatOverrunsTheQuotaIsCarriedOutAsFarAsItFits() {
         var results = cluster.await(ask(a, 2000, i -> creation("mallory." + i, 1)));
 
         assertThat(results.subList(0, 1000)).allMatch(AdminResult::isOk);

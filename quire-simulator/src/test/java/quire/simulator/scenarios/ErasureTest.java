@@ -78,6 +78,28 @@ class ErasureTest {
     }
 
     @Test
+    void soDoThoseInTheUnwrittenEndOfAReusedFile() {
+        String expired = "an expired secret";
+        doomed.fill(20);
+        for (int i = 0; i < 30; i++) {
+            doomed.produce(expired.repeat(50)).awaitAcknowledged();
+        }
+        doomed.fill(20);
+        cluster.await(doomed.trimVia(doomed.leader(), 80));
+        cluster.runFor(ofSeconds(1));
+        SimulatedNode node = doomed.leader();
+        while (node.filesHolding(expired).stream().noneMatch(name -> name.endsWith(".log"))) {
+            assertThat(node.filesHolding(expired)).isNotEmpty();
+            kept.fill(1);
+        }
+
+        deleteTopic();
+        // Before a quiet log would give up its reused files by itself.
+        cluster.runFor(ofSeconds(7));
+        assertThat(node.filesHolding(expired)).isEmpty();
+    }
+
+    @Test
     void aNodeThatWasDownOrCrashedMeanwhileErasesThemWhenItRunsAgain() {
         SimulatedNode absent = doomed.followers().getFirst();
         absent.kill();

@@ -176,11 +176,14 @@ class SecureClusterTest {
                     .hasCauseInstanceOf(PolicyViolationException.class);
 
             cluster.quire("", "tenant", "suspend", "last").checked();
-assertThat(cluster.quire("", "tenant", "describe", "last").checked()).contains("suspended");
-cluster.quire("", "tenant", "resume", "last").checked();
-assertThat(cluster.quire("", "tenant", "quota", "last", "retention-ms=5000").checked()).contains("active", "5000");
+            assertThat(cluster.quire("", "tenant", "describe", "last").checked())
+                    .contains("suspended");
+            cluster.quire("", "tenant", "resume", "last").checked();
+            assertThat(cluster.quire("", "tenant", "quota", "last", "retention-ms=5000")
+                            .checked())
+                    .contains("active", "5000");
 
-cluster.quire("a second password\n", "tenant", "rotate", "shop.2", "--password-stdin")
+            cluster.quire("a second password\n", "tenant", "rotate", "shop.2", "--password-stdin")
                     .checked();
             cluster.quire("", "tenant", "revoke", "shop").checked();
             Await.until(
