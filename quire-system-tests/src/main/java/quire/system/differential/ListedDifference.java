@@ -38,7 +38,11 @@ enum ListedDifference {
             "Fetch .*errorCode",
             it -> it.is("UNKNOWN_TOPIC_OR_PARTITION|INCONSISTENT_TOPIC_ID", "UNKNOWN_TOPIC_ID")
                     && it.mentions("sessionId")),
-    CLIENT_SOFTWARE("ApiVersions errorCode", it -> it.is("INVALID_REQUEST", "NONE")),
+    STARTS_IN_A_SESSION(
+ "Fetch .*partitions.errorCode",
+ it -> it.isEither("NONE", "\\(absent\\)") && it.mentions("sessionId")
+   && it.eitherBeside("records").isEmpty() && !it.eitherBeside("logStartOffset").equals("0")),
+CLIENT_SOFTWARE("ApiVersions errorCode", it -> it.is("INVALID_REQUEST", "NONE")),
     PROMPT_HEARTBEATS("ConsumerGroupHeartbeat heartbeatIntervalMs", it -> it.is("3000", "250")),
     SIZES(
             "DescribeLogDirs .*partitionSize",

@@ -44,7 +44,12 @@ record Mismatch(Request request, String path, Map<String, String> kafkaFacts, Ma
         return path.substring(0, path.lastIndexOf('.') + 1) + name;
     }
 
-    boolean is(String kafkaPattern, String quirePattern) {
+    /** That field's value, on whichever side has it. */
+ String eitherBeside(String name) {
+  return kafkaFacts.getOrDefault(beside(name), quireFacts.getOrDefault(beside(name), ABSENT));
+ }
+
+ boolean is(String kafkaPattern, String quirePattern) {
         return kafka().matches(kafkaPattern) && quire().matches(quirePattern);
     }
 

@@ -50,7 +50,7 @@ final class WaitingMembers {
     /** A member that is waiting already sends nothing. */
     void send(int lane, Request request) {
         String member = request.body().path("groupId") + "/" + request.body().path("memberId");
-        if (!held.containsKey(member)) {
+        if (!held.containsKey(member) && !wouldUnsettleGroup(lane, request)) {
             var sent = new Held(request, lane, kafka.sendAside(lane, request), quire.sendAside(lane, request));
             held.put(member, sent);
             waited |= !sent.isAnsweredWithin(HELD_AFTER_MILLIS);
@@ -59,7 +59,20 @@ final class WaitingMembers {
         collect();
     }
 
-    /** A new group is answered for before it is written, and can be described only afterwards. This waits for that. */
+    /**
+ * Given a former member's id, the coordinator library drops an empty group of the consumer protocol from its memory, but
+ * not from its log. On both sides, other groups' writes then decide what is seen of it.
+ */
+private boolean wouldUnsettleGroup(int lane, Request request) {
+  if (request.api() != ApiKeys.JOIN_GROUP || !kafka.joinsWithAnId(request)) {
+    return false;
+  }
+  String body = "{groupIds:[%s]}".formatted(request.body().path("groupId"));
+  ObjectNode described = kafka.send(lane, List.of(Request.of(ApiKeys.CONSUMER_GROUP_DESCRIBE, 1, body))).getFirst();
+  return described.at("/groups/0/groupState").asText().equals("Empty");
+}
+
+/** A new group is answered for before it is written, and can be described only afterwards. This waits for that. */
     private void awaitWrites(int lane, Request request) {
         String body = "{groupId:%s,topics:[],requireStable:true}"
                 .formatted(request.body().path("groupId"));

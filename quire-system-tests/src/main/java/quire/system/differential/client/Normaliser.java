@@ -39,6 +39,9 @@ final class Normaliser {
             "nodeEndpoints",
             "offlineReplicas");
 
+/** The paths have them. An incremental fetch may leave a topic out, and that is judged by its partitions. */
+private static final Set<String> FETCHED_TOPIC = Set.of("topic", "topicId");
+
     private final Namespace namespace;
     private final ClientMemory memory;
     private final Service service;
@@ -77,9 +80,10 @@ final class Normaliser {
             memory.topics.noteId(topic, structure.path("topicId").asText());
         }
         for (var field : structure.properties()) {
-            if (!IGNORED.contains(field.getKey())
-                    && (hasRealId || !field.getKey().equals("topicId"))) {
-                field(path + field.getKey(), field.getKey(), field.getValue(), structure);
+            String name = field.getKey();
+ boolean ignored = IGNORED.contains(name) || (name.equals("topicId") && !hasRealId) || (FETCHED_TOPIC.contains(name) && request.api() == ApiKeys.FETCH);
+ if (!ignored) {
+   field(path + name, name, field.getValue(), structure);
             }
         }
     }

@@ -177,7 +177,11 @@ public final class SequenceClient implements AutoCloseable {
                 () -> pipe.exchange(List.of(bound)).getFirst(), Thread::startVirtualThread);
     }
 
-    /** Learns from the answers to one request, and says what they mean. */
+    public boolean joinsWithAnId(Request join) {
+  return !bind(join, anyNode()).body().path("memberId").asText().isEmpty();
+}
+
+/** Learns from the answers to one request, and says what they mean. */
     public Map<String, String> interpret(Request request, int lane, List<ObjectNode> answers) {
         memory.learn(request, lane, answers.getFirst());
         Map<String, String> facts = new Normaliser(namespace, memory, service, request).factsOf(answers);
