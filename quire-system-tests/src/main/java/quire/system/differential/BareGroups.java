@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.system.differential.client.SequenceClient;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /**
  * Kafka keeps a group that has neither members nor offsets until its next sweep, and Quire may not load it after a restart.
@@ -32,6 +32,6 @@ record BareGroups(SequenceClient kafka, SequenceClient quire, Coverage coverage)
     }
 
     private static JsonNode ask(SequenceClient client, int lane, ApiKeys api, int version, String body) {
-        return client.send(lane, List.of(Request.of(api, version, body))).getFirst();
+        return client.send(lane, List.of(RequestStep.of(api, version, body))).getFirst();
     }
 }

@@ -7,7 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 import quire.system.differential.service.Pipe;
 
 /** Compares the facts in two answers. */
@@ -17,7 +17,7 @@ final class Comparison {
     private Comparison() {}
 
     /** Differing errors come first, and stand for whatever is missing because of them. */
-    static List<Mismatch> of(Request request, Map<String, String> kafka, Map<String, String> quire) {
+    static List<Mismatch> of(RequestStep request, Map<String, String> kafka, Map<String, String> quire) {
         Set<String> paths = new LinkedHashSet<>(kafka.keySet());
         paths.addAll(quire.keySet());
         List<Mismatch> found = new ArrayList<>();

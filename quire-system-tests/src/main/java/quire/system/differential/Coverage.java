@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.protocol.ApiKeys;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /** Counts what a run has compared. */
 final class Coverage {
@@ -14,7 +14,7 @@ final class Coverage {
     private final Map<ListedDifference, Integer> listed = new EnumMap<>(ListedDifference.class);
     private long requests;
 
-    synchronized void compared(Request request) {
+    synchronized void compared(RequestStep request) {
         requests++;
         versions.add(label(request.api(), request.version()));
     }

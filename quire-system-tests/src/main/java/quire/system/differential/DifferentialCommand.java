@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quire.system.Directories;
 import quire.system.Distribution;
-import quire.system.differential.sequence.Step;
+import quire.system.differential.sequence.SequenceStep;
 
 /** {@code bin/differential}. Exits with 0 if it covered all that Quire advertises and found no unlisted difference. */
 @Command(
@@ -60,7 +60,7 @@ public final class DifferentialCommand implements Callable<Integer> {
             run.start();
             boolean covered = true;
             if (replay != null) {
-                run.replay(Step.parse(Files.readString(replay)));
+                run.replay(SequenceStep.parse(Files.readString(replay)));
             } else {
                 do {
                     run.playRound(seed++);

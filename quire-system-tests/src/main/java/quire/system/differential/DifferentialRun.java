@@ -12,14 +12,16 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.system.differential.PlayResult.Differed;
-import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.RestartStep;
 import quire.system.differential.sequence.SequenceGenerator;
-import quire.system.differential.sequence.Step;
+import quire.system.differential.sequence.SequenceStep;
 
 /** Plays rounds of sequences against Kafka and Quire, and reports what differs. */
 final class DifferentialRun implements AutoCloseable {
     private static final int SEQUENCES_IN_A_ROUND = 24;
     private static final int RESTARTS_IN_A_ROUND = 2;
+    private static final Comparator<Differed> EASIEST_FIRST = Comparator.comparing(Differed::doubtful)
+            .thenComparing(found -> found.steps().size());
 
     private final ServicePair services;
     private final Duration shrinkLimit;
@@ -51,7 +53,7 @@ final class DifferentialRun implements AutoCloseable {
                 Stream.generate(generator::restart).limit(RESTARTS_IN_A_ROUND).toList());
     }
 
-    void playRound(long seed, List<Restart> restarts) {
+    void playRound(long seed, List<RestartStep> restarts) {
         var generator = new SequenceGenerator(seed, advertised);
         play(
                 "seed " + seed + " " + restarts,
@@ -61,11 +63,11 @@ final class DifferentialRun implements AutoCloseable {
     }
 
     /** Plays many copies, since a difference may rest on a race, or on two partitions having the same leader. */
-    void replay(List<Step> steps) {
+    void replay(List<SequenceStep> steps) {
         play("replay", Collections.nCopies(SEQUENCES_IN_A_ROUND, steps));
     }
 
-    private void play(String title, List<List<Step>> sequences) {
+    private void play(String title, List<List<SequenceStep>> sequences) {
         List<PlayResult> results = services.play(sequences, coverage);
         played += results.size();
         inconclusive += Collections.frequency(results, new PlayResult.Interrupted());
@@ -83,14 +85,16 @@ final class DifferentialRun implements AutoCloseable {
                 Collections.frequency(results, new PlayResult.Agreed()),
                 results.size(),
                 coverage.requests());
-        kinds.values().forEach(alike -> investigate(alike, shrinkLimit.dividedBy(kinds.size())));
+        // They often have one cause, so the time goes first to the one that is easiest to shrink.
+        Duration deadline = elapsed().plus(shrinkLimit);
+        kinds.values().stream()
+                .map(alike -> alike.stream().sorted(EASIEST_FIRST).toList())
+                .sorted(Comparator.comparing(List::getFirst, EASIEST_FIRST))
+                .forEachOrdered(alike -> investigate(alike, deadline.minus(elapsed())));
     }
 
     private void investigate(List<Differed> alike, Duration limit) {
-        Differed shortest = Collections.min(
-                alike,
-                Comparator.comparing(Differed::doubtful)
-                        .thenComparing(found -> found.steps().size()));
+        Differed shortest = alike.getFirst();
         var shrinker = new Shrinker(candidates -> services.play(candidates, new Coverage()), shortest, limit);
 
         out.println("Found: " + shortest.mismatch());
@@ -100,8 +104,8 @@ final class DifferentialRun implements AutoCloseable {
             return;
         }
         Differed shrunk = shrinker.shrink();
-        String report =
-                "%s%n%s".formatted(shrunk.mismatch().toString().replaceAll("(?m)^", "# "), Step.print(shrunk.steps()));
+        String report = "%s%n%s"
+                .formatted(shrunk.mismatch().toString().replaceAll("(?m)^", "# "), SequenceStep.print(shrunk.steps()));
         differences.add(report);
         out.printf(
                 "%n# A difference, in %d sequences. To see it again, give these lines to --replay.%n%s%n",

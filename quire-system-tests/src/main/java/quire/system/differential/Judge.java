@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quire.system.differential.client.SequenceClient;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /** Compares one sequence's answers, and keeps the first mismatch that isn't listed. */
 final class Judge {
@@ -23,7 +23,7 @@ final class Judge {
         this.coverage = coverage;
     }
 
-    void compare(Request request, int lane, List<ObjectNode> fromKafka, List<ObjectNode> fromQuire) {
+    void compare(RequestStep request, int lane, List<ObjectNode> fromKafka, List<ObjectNode> fromQuire) {
         if (stopped) {
             return;
         }

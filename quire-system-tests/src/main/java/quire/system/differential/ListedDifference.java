@@ -10,7 +10,12 @@ enum ListedDifference {
     AUTHORISED_OPERATIONS(".*[aA]uthorizedOperations", it -> it.quire().equals("" + Integer.MIN_VALUE)),
     FEATURES("ApiVersions (supported|finalized)Features.*", it -> it.quire().matches("\\(absent\\)|-1")),
     TOPIC_SETTINGS(
-            "(CreateTopics|DescribeConfigs) .*configs.*", it -> !it.path().contains("[retention.")),
+            "(CreateTopics|DescribeConfigs) .*configs.*",
+            it -> !it.path().contains("[retention.")
+                    && (it.quire().equals(Mismatch.ABSENT)
+                            || it.path()
+                                    .matches(
+                                            ".*(readOnly|\\[(min.insync.replicas|flush.messages|max.message.bytes)].*)"))),
     SYNONYMS("DescribeConfigs .*synonyms.*", _ -> true),
     UNSUPPORTED_TOPICS(
             "(CreateTopics|IncrementalAlterConfigs) .*errorCode",
@@ -39,10 +44,12 @@ enum ListedDifference {
             it -> it.is("UNKNOWN_TOPIC_OR_PARTITION|INCONSISTENT_TOPIC_ID", "UNKNOWN_TOPIC_ID")
                     && it.mentions("sessionId")),
     STARTS_IN_A_SESSION(
- "Fetch .*partitions.errorCode",
- it -> it.isEither("NONE", "\\(absent\\)") && it.mentions("sessionId")
-   && it.eitherBeside("records").isEmpty() && !it.eitherBeside("logStartOffset").equals("0")),
-CLIENT_SOFTWARE("ApiVersions errorCode", it -> it.is("INVALID_REQUEST", "NONE")),
+            "Fetch .*partitions.errorCode",
+            it -> it.isEither("NONE", "\\(absent\\)")
+                    && it.mentions("sessionId")
+                    && it.eitherBeside("records").isEmpty()
+                    && !it.eitherBeside("logStartOffset").equals("0")),
+    CLIENT_SOFTWARE("ApiVersions errorCode", it -> it.is("INVALID_REQUEST", "NONE")),
     PROMPT_HEARTBEATS("ConsumerGroupHeartbeat heartbeatIntervalMs", it -> it.is("3000", "250")),
     SIZES(
             "DescribeLogDirs .*partitionSize",

@@ -2,10 +2,10 @@ package quire.system.differential;
 
 import java.util.Map;
 import java.util.Set;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /** One fact on which the answers to a request differ. It keeps all the facts of both, for context. */
-record Mismatch(Request request, String path, Map<String, String> kafkaFacts, Map<String, String> quireFacts) {
+record Mismatch(RequestStep request, String path, Map<String, String> kafkaFacts, Map<String, String> quireFacts) {
     static final String ABSENT = "(absent)";
 
     /** What a node may say at any time, and a client answers by asking again. */
@@ -45,11 +45,11 @@ record Mismatch(Request request, String path, Map<String, String> kafkaFacts, Ma
     }
 
     /** That field's value, on whichever side has it. */
- String eitherBeside(String name) {
-  return kafkaFacts.getOrDefault(beside(name), quireFacts.getOrDefault(beside(name), ABSENT));
- }
+    String eitherBeside(String name) {
+        return kafkaFacts.getOrDefault(beside(name), quireFacts.getOrDefault(beside(name), ABSENT));
+    }
 
- boolean is(String kafkaPattern, String quirePattern) {
+    boolean is(String kafkaPattern, String quirePattern) {
         return kafka().matches(kafkaPattern) && quire().matches(quirePattern);
     }
 

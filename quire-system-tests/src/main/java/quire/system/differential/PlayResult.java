@@ -1,7 +1,7 @@
 package quire.system.differential;
 
 import java.util.List;
-import quire.system.differential.sequence.Step;
+import quire.system.differential.sequence.SequenceStep;
 
 /** How a sequence ended. */
 sealed interface PlayResult {
@@ -14,5 +14,5 @@ sealed interface PlayResult {
      * @param doubtful whether timing alone could explain it, so that it counts only if it happens again: a member may
      *     have timed out, or been overtaken on its own connection, or a node may have been too busy to answer
      */
-    record Differed(List<Step> steps, Mismatch mismatch, boolean doubtful) implements PlayResult {}
+    record Differed(List<SequenceStep> steps, Mismatch mismatch, boolean doubtful) implements PlayResult {}
 }

@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 import quire.system.Await;
 import quire.system.differential.client.Namespace;
 import quire.system.differential.client.SequenceClient;
-import quire.system.differential.sequence.Request;
-import quire.system.differential.sequence.Step;
-import quire.system.differential.service.Service;
+import quire.system.differential.sequence.RequestStep;
+import quire.system.differential.sequence.SequenceStep;
+import quire.system.differential.service.ComparedService;
 
 /** Plays one sequence on both sides, up to the first difference that isn't listed. */
 final class SequencePlayer implements AutoCloseable {
@@ -22,15 +22,15 @@ final class SequencePlayer implements AutoCloseable {
     /** Quire drops a silent member of the consumer protocol after 45 s. */
     private static final Duration SAFE_SILENCE = Duration.ofSeconds(40);
 
-    private final List<Step> steps;
-    private final Service quireService;
+    private final List<SequenceStep> steps;
+    private final ComparedService quireService;
     private final SequenceClient kafka;
     private final SequenceClient quire;
-    private final Router router;
+    private final RequestSplitter splitter;
     private final Judge judge;
     private final BareGroups bareGroups;
     private final WaitingMembers waiting;
-    private final List<Request> pipeline = new ArrayList<>();
+    private final List<RequestStep> pipeline = new ArrayList<>();
     private int lane;
     private int next;
     private long lastAssignmentNanos = System.nanoTime();
@@ -39,12 +39,16 @@ final class SequencePlayer implements AutoCloseable {
     private @Nullable PlayResult outcome;
 
     SequencePlayer(
-            List<Step> steps, Namespace namespace, Service kafkaService, Service quireService, Coverage coverage) {
+            List<SequenceStep> steps,
+            Namespace namespace,
+            ComparedService kafkaService,
+            ComparedService quireService,
+            Coverage coverage) {
         this.steps = steps;
         this.quireService = quireService;
         this.kafka = new SequenceClient(kafkaService, namespace);
         this.quire = new SequenceClient(quireService, namespace);
-        this.router = new Router(quire);
+        this.splitter = new RequestSplitter(quire);
         this.bareGroups = new BareGroups(kafka, quire, coverage);
         this.judge = new Judge(kafka, quire, coverage);
         this.waiting = new WaitingMembers(kafka, quire, judge);
@@ -62,7 +66,7 @@ final class SequencePlayer implements AutoCloseable {
         SequenceClient.GROUPS.forEach(kafka::coordinator);
         quire.beginEra();
         bareGroups.deleteThoseThatQuireLacks();
-        while (next < steps.size() && !judge.hasStopped() && steps.get(next) instanceof Request request) {
+        while (next < steps.size() && !judge.hasStopped() && steps.get(next) instanceof RequestStep request) {
             play(request);
             next++;
         }
@@ -94,37 +98,37 @@ final class SequencePlayer implements AutoCloseable {
         if (moved && mismatch.isPassingRefusal()) {
             return new PlayResult.Interrupted();
         }
-        Request request = mismatch.request();
-        boolean aboutMembers = Router.goesToCoordinators(request) || request.api() == ApiKeys.LIST_GROUPS;
+        RequestStep request = mismatch.request();
+        boolean aboutMembers = RequestSplitter.goesToCoordinators(request) || request.api() == ApiKeys.LIST_GROUPS;
         boolean doubtful = mismatch.isPassingRefusal() || (aboutMembers && (timingMattered || moved));
         return new PlayResult.Differed(steps.subList(0, next), mismatch, doubtful);
     }
 
-    private Map<String, String> ask(Request request) {
+    private Map<String, String> ask(RequestStep request) {
         play(request);
         flush();
         return judge.hasStopped() ? Map.of() : judge.latestFacts();
     }
 
-    private void play(Request request) {
+    private void play(RequestStep request) {
         if (!request.pipelined() || mustWaitForPipeline(request)) {
             flush();
         }
         if (judge.hasStopped()) {
             return;
         }
-        if (Router.goesToAll(request)) {
+        if (RequestSplitter.goesToAll(request)) {
             List<ObjectNode> answers = quireService.nodes().stream()
                     .map(node -> quire.send(node, List.of(request)).getFirst())
                     .toList();
-            judge.compare(request, Router.ANY, kafka.send(Router.ANY, List.of(request)), answers);
+            judge.compare(request, RequestSplitter.ANY, kafka.send(RequestSplitter.ANY, List.of(request)), answers);
             return;
         }
-        router.split(request).forEach((wanted, part) -> {
-            if (wanted != Router.ANY && wanted != lane) {
+        splitter.split(request).forEach((wanted, part) -> {
+            if (wanted != RequestSplitter.ANY && wanted != lane) {
                 flush();
                 lane = wanted;
-            } else if (pipeline.isEmpty() && wanted == Router.ANY) {
+            } else if (pipeline.isEmpty() && wanted == RequestSplitter.ANY) {
                 lane = anyLane();
             }
             if (WaitingMembers.mayWait(part)) {
@@ -141,26 +145,27 @@ final class SequencePlayer implements AutoCloseable {
     }
 
     /** A client can't pipeline what it has to route or fill in from an answer that it is still waiting for. */
-    private boolean mustWaitForPipeline(Request request) {
-        return Router.goesToAll(request)
+    private boolean mustWaitForPipeline(RequestStep request) {
+        return RequestSplitter.goesToAll(request)
                 || WaitingMembers.mayWait(request)
                 || request.api() == ApiKeys.CONSUMER_GROUP_HEARTBEAT
                 || request.body().has("sessionId")
-                || (Router.goesToLeaders(request) && pipeline.stream().anyMatch(SequencePlayer::changesTopics));
+                || (RequestSplitter.goesToLeaders(request)
+                        && pipeline.stream().anyMatch(SequencePlayer::changesTopics));
     }
 
-    private static boolean changesTopics(Request request) {
+    private static boolean changesTopics(RequestStep request) {
         return switch (request.api()) {
             case CREATE_TOPICS, DELETE_TOPICS, CREATE_PARTITIONS -> true;
             default -> false;
         };
     }
 
-    private void enqueue(Request part) {
+    private void enqueue(RequestStep part) {
         pipeline.add(part);
         if (part.api() == ApiKeys.PRODUCE && part.body().path("acks").asInt() == 0) {
             // It has no answer. The next one's shows that it is done, or that the node has closed the connection.
-            pipeline.add(Request.of(ApiKeys.METADATA, 12, "{topics:[]}"));
+            pipeline.add(RequestStep.of(ApiKeys.METADATA, 12, "{topics:[]}"));
             flush();
         } else if (part.body().has("sessionId")
                 || SequenceClient.countFetches(pipeline) == SequenceClient.MAX_FETCHES) {
@@ -169,7 +174,7 @@ final class SequencePlayer implements AutoCloseable {
     }
 
     private void flush() {
-        List<Request> requests = List.copyOf(pipeline);
+        List<RequestStep> requests = List.copyOf(pipeline);
         pipeline.clear();
         if (requests.isEmpty() || judge.hasStopped()) {
             return;
@@ -189,7 +194,7 @@ final class SequencePlayer implements AutoCloseable {
         waiting.collect();
     }
 
-    private void paced(Request request, Runnable send) {
+    private void paced(RequestStep request, Runnable send) {
         boolean mayAssign = request.api() == ApiKeys.CONSUMER_GROUP_HEARTBEAT || request.api() == ApiKeys.JOIN_GROUP;
         if (mayAssign) {
             Await.sleep(ASSIGNMENT_INTERVAL.minusNanos(System.nanoTime() - lastAssignmentNanos));
@@ -207,9 +212,9 @@ final class SequencePlayer implements AutoCloseable {
             client.close();
             client.send(
                     anyLane(),
-                    List.of(Request.of(ApiKeys.DELETE_TOPICS, 5, "{topicNames:['a','b','c'],timeoutMs:30000}")));
+                    List.of(RequestStep.of(ApiKeys.DELETE_TOPICS, 5, "{topicNames:['a','b','c'],timeoutMs:30000}")));
             for (int node : quireService.nodes()) {
-                client.send(node, List.of(Request.of(ApiKeys.DELETE_GROUPS, 2, "{groupsNames:['g','h','x','k']}")));
+                client.send(node, List.of(RequestStep.of(ApiKeys.DELETE_GROUPS, 2, "{groupsNames:['g','h','x','k']}")));
             }
             client.close();
         }

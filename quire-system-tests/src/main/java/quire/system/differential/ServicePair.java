@@ -13,17 +13,17 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.system.differential.client.Namespace;
-import quire.system.differential.sequence.Restart;
-import quire.system.differential.sequence.Step;
+import quire.system.differential.sequence.RestartStep;
+import quire.system.differential.sequence.SequenceStep;
+import quire.system.differential.service.ComparedService;
 import quire.system.differential.service.KafkaService;
 import quire.system.differential.service.Pipe;
 import quire.system.differential.service.QuireService;
-import quire.system.differential.service.Service;
 
 /** Kafka and Quire, side by side. Restarts are slow, so many sequences are played at once and share them. */
 final class ServicePair implements AutoCloseable {
-    private final Service kafka;
-    private final Service quire;
+    private final ComparedService kafka;
+    private final ComparedService quire;
     private int tenants;
 
     ServicePair(Path directory) {
@@ -32,7 +32,7 @@ final class ServicePair implements AutoCloseable {
     }
 
     void start() {
-        inParallel(List.of(kafka, quire), Service::start);
+        inParallel(List.of(kafka, quire), ComparedService::start);
     }
 
     /** What Quire advertises. Like Kafka, it claims versions of Produce that are gone from the protocol; those are left out. */
@@ -55,15 +55,15 @@ final class ServicePair implements AutoCloseable {
     }
 
     /** @param sequences all with the same restarts */
-    List<PlayResult> play(List<List<Step>> sequences, Coverage coverage) {
+    List<PlayResult> play(List<List<SequenceStep>> sequences, Coverage coverage) {
         List<SequencePlayer> players = sequences.stream()
                 .map(steps -> new SequencePlayer(steps, new Namespace("t" + ++tenants), kafka, quire, coverage))
                 .toList();
         List<SequencePlayer> playing = new ArrayList<>(players);
         inParallel(playing, SequencePlayer::playEra);
-        for (Step step : sequences.getFirst()) {
+        for (SequenceStep step : sequences.getFirst()) {
             playing.removeIf(player -> player.outcome() != null);
-            if (step instanceof Restart restart && !playing.isEmpty()) {
+            if (step instanceof RestartStep restart && !playing.isEmpty()) {
                 playing.forEach(SequencePlayer::restartBegins);
                 inParallel(List.of(kafka, quire), service -> service.restart(restart));
                 inParallel(playing, SequencePlayer::playEra);
@@ -85,6 +85,6 @@ final class ServicePair implements AutoCloseable {
 
     @Override
     public void close() {
-        inParallel(List.of(kafka, quire), Service::close);
+        inParallel(List.of(kafka, quire), ComparedService::close);
     }
 }

@@ -10,9 +10,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import quire.system.differential.PlayResult.Differed;
-import quire.system.differential.sequence.Request;
-import quire.system.differential.sequence.Restart;
-import quire.system.differential.sequence.Step;
+import quire.system.differential.sequence.RequestStep;
+import quire.system.differential.sequence.RestartStep;
+import quire.system.differential.sequence.SequenceStep;
 
 /**
  * Takes steps out of a sequence for as long as it still shows the same kind of mismatch. Playing many sequences takes
@@ -22,12 +22,12 @@ final class Shrinker {
     private static final int CUTS_AT_ONCE = 24;
     private static final int COPIES = 6;
 
-    private final Function<List<List<Step>>, List<PlayResult>> play;
+    private final Function<List<List<SequenceStep>>, List<PlayResult>> play;
     private final long deadlineNanos;
     private Differed best;
 
     /** @param play plays sequences that have the same restarts */
-    Shrinker(Function<List<List<Step>>, List<PlayResult>> play, Differed found, Duration limit) {
+    Shrinker(Function<List<List<SequenceStep>>, List<PlayResult>> play, Differed found, Duration limit) {
         this.play = play;
         this.best = found;
         this.deadlineNanos = System.nanoTime() + limit.toNanos();
@@ -39,36 +39,29 @@ final class Shrinker {
     }
 
     Differed shrink() {
-        // Restarts make every attempt slow, so they go first: all at once if they can, or else for the quickest kind.
-        List<Integer> restarts = indexesOf(Restart.class);
-        if (restarts.size() > 1) {
-            attempt(Collections.nCopies(COPIES, without(best.steps(), Set.copyOf(restarts))));
+        // Restarts make every attempt slow, so it first tries without any, and then with only the quickest kind.
+        if (!indexesOf(RestartStep.class).isEmpty()) {
+            attemptCopies(without(best.steps(), Set.copyOf(indexesOf(RestartStep.class))));
         }
-        List<Step> quickest = best.steps().stream()
-                .map(step -> step instanceof Restart ? Restart.CRASH : step)
+        List<SequenceStep> quickest = best.steps().stream()
+                .map(step -> step instanceof RestartStep ? RestartStep.CRASH : step)
                 .toList();
-        if (!quickest.equals(best.steps()) && hasTime()) {
-            attempt(Collections.nCopies(COPIES, quickest));
+        if (!quickest.equals(best.steps())) {
+            attemptCopies(quickest);
         }
-        for (int restart : indexesOf(Restart.class).reversed()) {
-            if (hasTime()) {
-                attempt(Collections.nCopies(COPIES, without(best.steps(), Set.of(restart))));
-            }
+        cutWholeApis();
+        for (int restart : indexesOf(RestartStep.class).reversed()) {
+            attemptCopies(without(best.steps(), Set.of(restart)));
         }
-        cut(indexesOf(Request.class).stream()
-                .collect(Collectors.groupingBy(i -> ((Request) best.steps().get(i)).api(), Collectors.toSet()))
-                .values()
-                .stream()
-                .toList());
         int pieces = CUTS_AT_ONCE;
         while (hasTime()) {
-            List<Integer> requests = indexesOf(Request.class);
+            List<Integer> requests = indexesOf(RequestStep.class);
             int size = requests.size();
             int count = Math.min(pieces, size);
             cut(IntStream.range(0, count)
                     .mapToObj(i -> Set.copyOf(requests.subList(i * size / count, (i + 1) * size / count)))
                     .toList());
-            if (indexesOf(Request.class).size() == size) {
+            if (indexesOf(RequestStep.class).size() == size) {
                 if (count == size) {
                     break;
                 }
@@ -78,8 +71,21 @@ final class Shrinker {
         return best;
     }
 
-    private List<Integer> indexesOf(Class<? extends Step> kind) {
-        List<Step> steps = best.steps();
+    private void cutWholeApis() {
+        List<SequenceStep> steps = best.steps();
+        cut(List.copyOf(indexesOf(RequestStep.class).stream()
+                .collect(Collectors.groupingBy(i -> ((RequestStep) steps.get(i)).api(), Collectors.toSet()))
+                .values()));
+    }
+
+    private void attemptCopies(List<SequenceStep> candidate) {
+        if (hasTime()) {
+            attempt(Collections.nCopies(COPIES, candidate));
+        }
+    }
+
+    private List<Integer> indexesOf(Class<? extends SequenceStep> kind) {
+        List<SequenceStep> steps = best.steps();
         return IntStream.range(0, steps.size())
                 .filter(i -> kind.isInstance(steps.get(i)))
                 .boxed()
@@ -91,8 +97,8 @@ final class Shrinker {
         if (!hasTime()) {
             return;
         }
-        List<Step> steps = best.steps();
-        List<List<Step>> combined = new ArrayList<>();
+        List<SequenceStep> steps = best.steps();
+        List<List<SequenceStep>> combined = new ArrayList<>();
         Set<Integer> union = new HashSet<>();
         for (int harmless :
                 attempt(cuts.stream().map(cut -> without(steps, cut)).toList())) {
@@ -105,7 +111,7 @@ final class Shrinker {
     }
 
     /** Keeps the shortest that shows the mismatch, and returns the indexes of all that do. */
-    private List<Integer> attempt(List<List<Step>> candidates) {
+    private List<Integer> attempt(List<List<SequenceStep>> candidates) {
         List<Integer> showing = new ArrayList<>();
         List<PlayResult> results = candidates.isEmpty() ? List.of() : play.apply(candidates);
         for (int i = 0; i < results.size(); i++) {
@@ -118,7 +124,7 @@ final class Shrinker {
         return showing;
     }
 
-    private static List<Step> without(List<Step> steps, Set<Integer> cut) {
+    private static List<SequenceStep> without(List<SequenceStep> steps, Set<Integer> cut) {
         return IntStream.range(0, steps.size())
                 .filter(i -> !cut.contains(i))
                 .mapToObj(steps::get)

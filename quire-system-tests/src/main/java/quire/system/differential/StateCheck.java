@@ -8,14 +8,14 @@ import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.system.differential.client.SequenceClient;
 import quire.system.differential.client.TopicView;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /**
  * Asks for all that a sequence has left behind: topics, settings, every message, groups and their offsets.
  *
  * @param ask compares the two answers, and gives Quire's facts; or none, once the sides have differed
  */
-record StateCheck(TopicView topics, Function<Request, Map<String, String>> ask) {
+record StateCheck(TopicView topics, Function<RequestStep, Map<String, String>> ask) {
     private static final Pattern LAST_OFFSET = Pattern.compile("\\.\\.(\\d+) ");
 
     void run() {
@@ -66,6 +66,6 @@ record StateCheck(TopicView topics, Function<Request, Map<String, String>> ask) 
     }
 
     private Map<String, String> ask(ApiKeys api, int version, String body, Object... values) {
-        return ask.apply(Request.of(api, version, body.formatted(values)));
+        return ask.apply(RequestStep.of(api, version, body.formatted(values)));
     }
 }

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.system.differential.client.SequenceClient;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 import quire.system.differential.service.Pipe;
 
 /**
@@ -21,8 +21,8 @@ final class WaitingMembers {
     private static final int RELEASE_MILLIS = 10;
     private static final int OTHER_SIDE_MILLIS = 20_000;
 
-    private record Held(
-            Request request, int lane, CompletableFuture<ObjectNode> kafka, CompletableFuture<ObjectNode> quire) {
+    private record HeldRequest(
+            RequestStep request, int lane, CompletableFuture<ObjectNode> kafka, CompletableFuture<ObjectNode> quire) {
         boolean isAnsweredWithin(int millis) {
             return CompletableFuture.anyOf(kafka, quire)
                     .thenApply(_ -> true)
@@ -34,7 +34,7 @@ final class WaitingMembers {
     private final SequenceClient kafka;
     private final SequenceClient quire;
     private final Judge judge;
-    private final Map<String, Held> held = new LinkedHashMap<>();
+    private final Map<String, HeldRequest> held = new LinkedHashMap<>();
     private boolean waited;
 
     WaitingMembers(SequenceClient kafka, SequenceClient quire, Judge judge) {
@@ -43,15 +43,15 @@ final class WaitingMembers {
         this.judge = judge;
     }
 
-    static boolean mayWait(Request request) {
+    static boolean mayWait(RequestStep request) {
         return request.api() == ApiKeys.JOIN_GROUP || request.api() == ApiKeys.SYNC_GROUP;
     }
 
     /** A member that is waiting already sends nothing. */
-    void send(int lane, Request request) {
+    void send(int lane, RequestStep request) {
         String member = request.body().path("groupId") + "/" + request.body().path("memberId");
         if (!held.containsKey(member) && !wouldUnsettleGroup(lane, request)) {
-            var sent = new Held(request, lane, kafka.sendAside(lane, request), quire.sendAside(lane, request));
+            var sent = new HeldRequest(request, lane, kafka.sendAside(lane, request), quire.sendAside(lane, request));
             held.put(member, sent);
             waited |= !sent.isAnsweredWithin(HELD_AFTER_MILLIS);
             awaitWrites(lane, request);
@@ -60,23 +60,24 @@ final class WaitingMembers {
     }
 
     /**
- * Given a former member's id, the coordinator library drops an empty group of the consumer protocol from its memory, but
- * not from its log. On both sides, other groups' writes then decide what is seen of it.
- */
-private boolean wouldUnsettleGroup(int lane, Request request) {
-  if (request.api() != ApiKeys.JOIN_GROUP || !kafka.joinsWithAnId(request)) {
-    return false;
-  }
-  String body = "{groupIds:[%s]}".formatted(request.body().path("groupId"));
-  ObjectNode described = kafka.send(lane, List.of(Request.of(ApiKeys.CONSUMER_GROUP_DESCRIBE, 1, body))).getFirst();
-  return described.at("/groups/0/groupState").asText().equals("Empty");
-}
+     * Given a former member's id, the coordinator library drops an empty group of the consumer protocol from its memory, but
+     * not from its log. On both sides, other groups' writes then decide what is seen of it.
+     */
+    private boolean wouldUnsettleGroup(int lane, RequestStep request) {
+        if (request.api() != ApiKeys.JOIN_GROUP || !kafka.joinsWithAnId(request)) {
+            return false;
+        }
+        String body = "{groupIds:[%s]}".formatted(request.body().path("groupId"));
+        ObjectNode described = kafka.send(lane, List.of(RequestStep.of(ApiKeys.CONSUMER_GROUP_DESCRIBE, 1, body)))
+                .getFirst();
+        return described.at("/groups/0/groupState").asText().equals("Empty");
+    }
 
-/** A new group is answered for before it is written, and can be described only afterwards. This waits for that. */
-    private void awaitWrites(int lane, Request request) {
+    /** A new group is answered for before it is written, and can be described only afterwards. This waits for that. */
+    private void awaitWrites(int lane, RequestStep request) {
         String body = "{groupId:%s,topics:[],requireStable:true}"
                 .formatted(request.body().path("groupId"));
-        List<Request> barrier = List.of(Request.of(ApiKeys.OFFSET_FETCH, 7, body));
+        List<RequestStep> barrier = List.of(RequestStep.of(ApiKeys.OFFSET_FETCH, 7, body));
         kafka.send(lane, barrier);
         quire.send(lane, barrier);
     }

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import quire.system.Distribution;
-import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.RestartStep;
 
 /** One round of {@code bin/differential}. */
 class DifferentialTest {
@@ -19,7 +19,7 @@ class DifferentialTest {
     void quireAnswersAsKafkaDoesInEveryAdvertisedVersion(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path logs) {
         try (var run = new DifferentialRun(logs, Duration.ofMinutes(1), System.out)) {
             run.start();
-            run.playRound(1, List.of(Restart.CRASH, Restart.ROLLING_KILLS_LEAVING_ONE_DOWN));
+            run.playRound(1, List.of(RestartStep.CRASH, RestartStep.ROLLING_KILLS_LEAVING_ONE_DOWN));
 
             assertThat(run.differences()).as("differences from Kafka").isEmpty();
             assertThat(run.notCovered()).as("advertised, but never compared").isEmpty();

@@ -11,30 +11,31 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import quire.system.differential.PlayResult.Differed;
-import quire.system.differential.sequence.Request;
-import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.RequestStep;
+import quire.system.differential.sequence.RestartStep;
 import quire.system.differential.sequence.SequenceGenerator;
-import quire.system.differential.sequence.Step;
+import quire.system.differential.sequence.SequenceStep;
 
 class ShrinkerTest {
-    private final List<Step> generated = new SequenceGenerator(
+    private final List<SequenceStep> generated = new SequenceGenerator(
                     7,
                     Stream.of(ApiKeys.values())
                             .filter(ApiKeys::hasValidVersion)
                             .collect(Collectors.toMap(api -> api, api -> List.of((int) api.latestVersion()))))
-            .sequence(List.of(Restart.CRASH, Restart.ROLLING_STOPS));
+            .sequence(List.of(RestartStep.CRASH, RestartStep.ROLLING_STOPS));
 
     @Test
     void aPrintedSequenceReadsBackTheSame() {
-        assertThat(Step.parse("# A comment\n" + Step.print(generated))).isEqualTo(generated);
+        assertThat(SequenceStep.parse("# A comment\n" + SequenceStep.print(generated)))
+                .isEqualTo(generated);
     }
 
     @Test
     void onlyTheStepsThatCauseTheMismatchAreLeft() {
-        Request cause = Request.of(ApiKeys.DELETE_GROUPS, 0, "{groupsNames:['cause']}");
-        Request effect = Request.of(ApiKeys.DELETE_GROUPS, 0, "{groupsNames:['effect']}");
-        List<Step> needed = List.of(cause, Restart.ROLLING_STOPS, effect);
-        List<Step> steps = new ArrayList<>(generated);
+        RequestStep cause = RequestStep.of(ApiKeys.DELETE_GROUPS, 0, "{groupsNames:['cause']}");
+        RequestStep effect = RequestStep.of(ApiKeys.DELETE_GROUPS, 0, "{groupsNames:['effect']}");
+        List<SequenceStep> needed = List.of(cause, RestartStep.ROLLING_STOPS, effect);
+        List<SequenceStep> steps = new ArrayList<>(generated);
         steps.add(20, cause);
         steps.add(effect);
         var mismatch = new Mismatch(effect, "throttled", Map.of(), Map.of());

@@ -13,9 +13,9 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.utils.Utils;
-import quire.system.differential.sequence.Request;
 import quire.system.differential.sequence.RequestSchema;
 import quire.system.differential.sequence.RequestSchema.FieldSchema;
+import quire.system.differential.sequence.RequestStep;
 
 /** Fills in one request's symbols and defaults for one side. */
 final class Binder {
@@ -27,14 +27,14 @@ final class Binder {
     private final Namespace namespace;
     private final ClientMemory memory;
     private final int replicationFactor;
-    private final Request request;
+    private final RequestStep request;
     private final int lane;
     private String topic = "";
     private int partition;
     private String group = "";
     private String member = "";
 
-    Binder(Namespace namespace, ClientMemory memory, int replicationFactor, Request request, int lane) {
+    Binder(Namespace namespace, ClientMemory memory, int replicationFactor, RequestStep request, int lane) {
         this.namespace = namespace;
         this.memory = memory;
         this.replicationFactor = replicationFactor;
@@ -122,15 +122,15 @@ final class Binder {
     private byte[] batch(JsonNode description) {
         int count = description.path("count").asInt();
         if (!description.has("producer")) {
-            return RecordBatches.build(description, -1, new ProducerHistory.Numbering((short) -1, -1, count));
+            return RecordBatches.build(description, -1, new SentBatches.Numbering((short) -1, -1, count));
         }
         String producer = description.path("producer").asText();
         var view = memory.topics.partition(topic, partition);
         // Should the partition appear, Quire would hold back later batches of the same epoch until this one came again.
         var numbering = view.leader < 0
-                ? new ProducerHistory.Numbering(EPOCH_FOR_UNKNOWN_PARTITIONS, 0, count)
+                ? new SentBatches.Numbering(EPOCH_FOR_UNKNOWN_PARTITIONS, 0, count)
                 : view.producers
-                        .computeIfAbsent(producer, _ -> new ProducerHistory())
+                        .computeIfAbsent(producer, _ -> new SentBatches())
                         .number(description.path("sequence").asText(), count);
         return RecordBatches.build(description, Objects.requireNonNull(memory.producerIds.get(producer)), numbering);
     }

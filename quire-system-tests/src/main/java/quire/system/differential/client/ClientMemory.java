@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /** What a client remembers from answers, to use in later requests. */
 final class ClientMemory {
@@ -48,7 +48,7 @@ final class ClientMemory {
     }
 
     /** Adds the fact {@code newProducer} to each batch of an idempotent producer. */
-    void learnOfWrites(Request request, Map<String, String> facts) {
+    void learnOfWrites(RequestStep request, Map<String, String> facts) {
         for (JsonNode topic : request.body().path("topicData")) {
             String name = Fields.topic(topic).asText();
             String key = topic.has("topicId") ? topics.meaningOfId(topics.id(name)) : name;
@@ -62,7 +62,7 @@ final class ClientMemory {
                             view.end,
                             Long.parseLong(offset) + sent.at("/records/count").asInt());
                 }
-                ProducerHistory history =
+                SentBatches history =
                         view.producers.get(sent.at("/records/producer").asText());
                 if (history != null) {
                     facts.put(path + "newProducer", "" + history.isNew());
@@ -72,7 +72,7 @@ final class ClientMemory {
         }
     }
 
-    void learn(Request request, int lane, JsonNode answer) {
+    void learn(RequestStep request, int lane, JsonNode answer) {
         JsonNode body = request.body();
         Errors error = Errors.forCode((short) answer.path("errorCode").asInt());
         String group = body.path("groupId").asText();

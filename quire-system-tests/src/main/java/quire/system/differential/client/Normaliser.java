@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
-import quire.system.differential.sequence.Request;
-import quire.system.differential.service.Service;
+import quire.system.differential.sequence.RequestStep;
+import quire.system.differential.service.ComparedService;
 
 /**
  * Turns the answers to one request into facts that should be the same on both sides, such as
@@ -39,18 +39,18 @@ final class Normaliser {
             "nodeEndpoints",
             "offlineReplicas");
 
-/** The paths have them. An incremental fetch may leave a topic out, and that is judged by its partitions. */
-private static final Set<String> FETCHED_TOPIC = Set.of("topic", "topicId");
+    /** The paths have them. An incremental fetch may leave a topic out, and that is judged by its partitions. */
+    private static final Set<String> FETCHED_TOPIC = Set.of("topic", "topicId");
 
     private final Namespace namespace;
     private final ClientMemory memory;
-    private final Service service;
-    private final Request request;
+    private final ComparedService service;
+    private final RequestStep request;
     private final Map<String, String> facts = new LinkedHashMap<>();
     private String topic = "";
     private int partition;
 
-    Normaliser(Namespace namespace, ClientMemory memory, Service service, Request request) {
+    Normaliser(Namespace namespace, ClientMemory memory, ComparedService service, RequestStep request) {
         this.namespace = namespace;
         this.memory = memory;
         this.service = service;
@@ -81,9 +81,11 @@ private static final Set<String> FETCHED_TOPIC = Set.of("topic", "topicId");
         }
         for (var field : structure.properties()) {
             String name = field.getKey();
- boolean ignored = IGNORED.contains(name) || (name.equals("topicId") && !hasRealId) || (FETCHED_TOPIC.contains(name) && request.api() == ApiKeys.FETCH);
- if (!ignored) {
-   field(path + name, name, field.getValue(), structure);
+            boolean ignored = IGNORED.contains(name)
+                    || (name.equals("topicId") && !hasRealId)
+                    || (FETCHED_TOPIC.contains(name) && request.api() == ApiKeys.FETCH);
+            if (!ignored) {
+                field(path + name, name, field.getValue(), structure);
             }
         }
     }

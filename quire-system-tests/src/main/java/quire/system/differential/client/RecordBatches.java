@@ -31,7 +31,7 @@ final class RecordBatches {
     private RecordBatches() {}
 
     /** The same description always gives the same messages. */
-    static byte[] build(JsonNode description, long producerId, ProducerHistory.Numbering numbering) {
+    static byte[] build(JsonNode description, long producerId, SentBatches.Numbering numbering) {
         var random = new Random(description.toString().hashCode());
         String flaw = description.path("flaw").asText();
         var records = new SimpleRecord[numbering.count()];

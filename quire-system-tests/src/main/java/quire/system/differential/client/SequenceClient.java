@@ -19,9 +19,9 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import quire.system.Await;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
+import quire.system.differential.service.ComparedService;
 import quire.system.differential.service.Pipe;
-import quire.system.differential.service.Service;
 
 /**
  * One sequence's connections to one side, and what it has learnt there. Requests go by <em>lane</em>, which is the Quire
@@ -36,7 +36,7 @@ public final class SequenceClient implements AutoCloseable {
 
     private static final Duration LIMIT = Duration.ofMinutes(1);
 
-    private final Service service;
+    private final ComparedService service;
     private final Namespace namespace;
     private final ClientMemory memory = new ClientMemory();
     private final Map<String, Pipe> pipes = new HashMap<>();
@@ -44,7 +44,7 @@ public final class SequenceClient implements AutoCloseable {
     private final Map<Integer, Long> fetchesByLane = new HashMap<>();
     private List<JsonNode> shardEpochs = List.of();
 
-    public SequenceClient(Service service, Namespace namespace) {
+    public SequenceClient(ComparedService service, Namespace namespace) {
         this.service = service;
         this.namespace = namespace;
     }
@@ -132,7 +132,7 @@ public final class SequenceClient implements AutoCloseable {
     }
 
     /** Binds all the requests before it sends any, and sends them on one connection. */
-    public List<ObjectNode> send(int lane, List<Request> requests) {
+    public List<ObjectNode> send(int lane, List<RequestStep> requests) {
         List<Pipe.Outgoing> bound =
                 requests.stream().map(request -> bind(request, lane)).toList();
         Pipe pipe = pipeFor(lane, requests);
@@ -150,7 +150,7 @@ public final class SequenceClient implements AutoCloseable {
         return answers;
     }
 
-    private Pipe pipeFor(int lane, List<Request> requests) {
+    private Pipe pipeFor(int lane, List<RequestStep> requests) {
         if (requests.getFirst().body().has("sessionId")) {
             // As in stock clients, a fetch session has its connection to itself.
             return pipe(lane, "session");
@@ -163,26 +163,26 @@ public final class SequenceClient implements AutoCloseable {
         return pipe;
     }
 
-    public static long countFetches(List<Request> requests) {
+    public static long countFetches(List<RequestStep> requests) {
         return requests.stream()
                 .filter(request -> request.api() == ApiKeys.FETCH)
                 .count();
     }
 
     /** For a request that may wait for other members: it goes on its member's own connection. */
-    public CompletableFuture<ObjectNode> sendAside(int lane, Request request) {
+    public CompletableFuture<ObjectNode> sendAside(int lane, RequestStep request) {
         Pipe.Outgoing bound = bind(request, lane);
         Pipe pipe = pipe(lane, request.body().path("groupId") + "/" + bound.clientId());
         return CompletableFuture.supplyAsync(
                 () -> pipe.exchange(List.of(bound)).getFirst(), Thread::startVirtualThread);
     }
 
-    public boolean joinsWithAnId(Request join) {
-  return !bind(join, anyNode()).body().path("memberId").asText().isEmpty();
-}
+    public boolean joinsWithAnId(RequestStep join) {
+        return !bind(join, anyNode()).body().path("memberId").asText().isEmpty();
+    }
 
-/** Learns from the answers to one request, and says what they mean. */
-    public Map<String, String> interpret(Request request, int lane, List<ObjectNode> answers) {
+    /** Learns from the answers to one request, and says what they mean. */
+    public Map<String, String> interpret(RequestStep request, int lane, List<ObjectNode> answers) {
         memory.learn(request, lane, answers.getFirst());
         Map<String, String> facts = new Normaliser(namespace, memory, service, request).factsOf(answers);
         memory.learnOfWrites(request, facts);
@@ -193,7 +193,7 @@ public final class SequenceClient implements AutoCloseable {
         return api.forwardable && api != ApiKeys.DESCRIBE_QUORUM;
     }
 
-    private Pipe.Outgoing bind(Request request, int lane) {
+    private Pipe.Outgoing bind(RequestStep request, int lane) {
         var body = new Binder(namespace, memory, service.replicationFactor(), request, lane).bind();
         return new Pipe.Outgoing(
                 request.api(),

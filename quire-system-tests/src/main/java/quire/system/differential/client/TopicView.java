@@ -22,7 +22,7 @@ public final class TopicView {
     /** What is known of one partition. It starts afresh when the topic is made again. */
     static final class PartitionView {
         final NavigableMap<Integer, Integer> firstEpochOfEra = new TreeMap<>();
-        final Map<String, ProducerHistory> producers = new HashMap<>();
+        final Map<String, SentBatches> producers = new HashMap<>();
         int leader = -1;
         int epoch;
         long end;
@@ -42,7 +42,7 @@ public final class TopicView {
         partitions.values().stream()
                 .flatMap(List::stream)
                 .filter(view -> view.trimmed)
-                .forEach(view -> view.producers.values().forEach(ProducerHistory::startOver));
+                .forEach(view -> view.producers.values().forEach(SentBatches::startOver));
     }
 
     /** Whether a leader has changed since the last restart. */

@@ -39,26 +39,26 @@ public final class SequenceGenerator {
                 .toList();
     }
 
-    public Restart restart() {
-        return dice.pick(Restart.values());
+    public RestartStep restart() {
+        return dice.pick(RestartStep.values());
     }
 
-    public List<Step> sequence(List<Restart> restarts) {
-        List<Step> steps = new ArrayList<>();
+    public List<SequenceStep> sequence(List<RestartStep> restarts) {
+        List<SequenceStep> steps = new ArrayList<>();
         steps.add(
                 request(
                         ApiKeys.CREATE_TOPICS,
                         _ ->
                                 "{topics:[{name:'a',numPartitions:6,replicationFactor:-1},{name:'b',numPartitions:2,replicationFactor:-1}]}"));
         addRequests(steps);
-        for (Restart restart : restarts) {
+        for (RestartStep restart : restarts) {
             steps.add(restart);
             addRequests(steps);
         }
         return steps;
     }
 
-    private void addRequests(List<Step> steps) {
+    private void addRequests(List<SequenceStep> steps) {
         int end = steps.size() + REQUESTS_BETWEEN_RESTARTS;
         while (steps.size() < end) {
             dice.moveOn();
@@ -70,10 +70,10 @@ public final class SequenceGenerator {
         }
     }
 
-    private Request request(ApiKeys api, IntFunction<String> body) {
+    private RequestStep request(ApiKeys api, IntFunction<String> body) {
         int version = deal(
                 versionDecks.computeIfAbsent(api, _ -> new ArrayDeque<>()), Objects.requireNonNull(versions.get(api)));
-        return Request.of(api, version, body.apply(version));
+        return RequestStep.of(api, version, body.apply(version));
     }
 
     private <T> T deal(Deque<T> deck, List<T> cards) {

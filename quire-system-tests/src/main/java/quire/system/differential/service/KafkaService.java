@@ -18,13 +18,13 @@ import quire.system.Directories;
 import quire.system.Distribution;
 import quire.system.PortBlock;
 import quire.system.Processes;
-import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.RestartStep;
 
 /**
  * Apache Kafka, as one node. That node leads everything, so it can be sent exactly the requests that each of Quire's
  * nodes is sent, wherever Quire has put the partitions and groups.
  */
-public final class KafkaService implements Service {
+public final class KafkaService implements ComparedService {
     private static final Duration LIMIT = Duration.ofMinutes(2);
     private static final String SETTINGS = """
             node.id=1
@@ -83,7 +83,7 @@ public final class KafkaService implements Service {
 
     /** Always a clean stop: alone and killed, Kafka may forget what it has confirmed, such as a DeleteRecords. */
     @Override
-    public void restart(Restart restart) {
+    public void restart(RestartStep restart) {
         awaitSnapshot();
         Process running = Objects.requireNonNull(process);
         running.destroy();
@@ -113,7 +113,7 @@ public final class KafkaService implements Service {
             if (!started.isAlive()) {
                 throw new AssertionError("Kafka has exited; see " + log);
             }
-            return Readiness.servesAll(this);
+            return RecoveryCheck.servesAll(this);
         });
         awaitMetadata();
     }

@@ -8,10 +8,10 @@ import java.util.List;
 import quire.system.Await;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
-import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.RestartStep;
 
 /** Three Quire nodes. */
-public final class QuireService implements Service {
+public final class QuireService implements ComparedService {
     private static final int NODES = 3;
 
     private final TestCluster cluster;
@@ -32,7 +32,7 @@ public final class QuireService implements Service {
     }
 
     @Override
-    public void restart(Restart restart) {
+    public void restart(RestartStep restart) {
         // A node that was left down returns first: without it, stopping another would be an outage.
         cluster.startStopped();
         cluster.awaitReady();
@@ -59,7 +59,7 @@ public final class QuireService implements Service {
 
     private void awaitService() {
         nodes().forEach(id -> cluster.node(id).awaitReady());
-        Await.until("Quire serves", Duration.ofMinutes(2), () -> Readiness.servesAll(this));
+        Await.until("Quire serves", Duration.ofMinutes(2), () -> RecoveryCheck.servesAll(this));
     }
 
     @Override

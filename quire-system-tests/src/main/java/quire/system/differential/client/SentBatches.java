@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What an idempotent producer has sent to one partition. */
-final class ProducerHistory {
+final class SentBatches {
     record Numbering(short epoch, int sequence, int count) {}
 
     private final List<Numbering> sent = new ArrayList<>();

@@ -14,24 +14,24 @@ import org.apache.kafka.common.protocol.ApiKeys;
  *
  * @param pipelined written as a leading {@code &}: it is sent without waiting for the answer to the one before
  */
-public record Request(ApiKeys api, short version, ObjectNode body, boolean pipelined) implements Step {
+public record RequestStep(ApiKeys api, short version, ObjectNode body, boolean pipelined) implements SequenceStep {
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES, JsonReadFeature.ALLOW_SINGLE_QUOTES)
             .disable(JsonWriteFeature.QUOTE_FIELD_NAMES)
             .build();
 
     /** Drops the fields that this version lacks. */
-    public static Request of(ApiKeys api, int version, String body) {
+    public static RequestStep of(ApiKeys api, int version, String body) {
         try {
             var fields = (ObjectNode) JSON.readTree(body);
             RequestSchema.of(api).prune(fields, version);
-            return new Request(api, (short) version, fields, false);
+            return new RequestStep(api, (short) version, fields, false);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("not a request: " + body, e);
         }
     }
 
-    static Request parse(String line) {
+    static RequestStep parse(String line) {
         boolean pipelined = line.startsWith("&");
         String[] words = line.substring(pipelined ? 1 : 0).strip().split(" +", 3);
         ApiKeys api = Stream.of(ApiKeys.values())
@@ -41,12 +41,12 @@ public record Request(ApiKeys api, short version, ObjectNode body, boolean pipel
         return of(api, Integer.parseInt(words[1].substring(1)), words[2]).withPipelined(pipelined);
     }
 
-    public Request withPipelined(boolean value) {
-        return new Request(api, version, body, value);
+    public RequestStep withPipelined(boolean value) {
+        return new RequestStep(api, version, body, value);
     }
 
-    public Request withBody(ObjectNode value) {
-        return new Request(api, version, value, pipelined);
+    public RequestStep withBody(ObjectNode value) {
+        return new RequestStep(api, version, value, pipelined);
     }
 
     @Override

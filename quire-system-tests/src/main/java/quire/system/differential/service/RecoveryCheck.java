@@ -7,11 +7,11 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 
 /** Tells when a service has got over a restart. */
-final class Readiness {
-    private Readiness() {}
+final class RecoveryCheck {
+    private RecoveryCheck() {}
 
     /** Every node has loaded its groups, and sees just the running nodes, all in sync on every partition. */
-    static boolean servesAll(Service service) {
+    static boolean servesAll(ComparedService service) {
         List<Integer> nodes = service.nodes();
         for (int node : nodes) {
             try (Pipe pipe = service.connect(node)) {

@@ -4,17 +4,18 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** One line of a sequence. */
-public sealed interface Step permits Request, Restart {
+public sealed interface SequenceStep permits RequestStep, RestartStep {
     /** Reads what {@link #print} wrote. Empty lines, and those that start with #, are left out. */
-    static List<Step> parse(String text) {
+    static List<SequenceStep> parse(String text) {
         return text.lines()
                 .map(String::strip)
                 .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-                .<Step>map(line -> line.startsWith(Restart.WORD) ? Restart.parse(line) : Request.parse(line))
+                .<SequenceStep>map(
+                        line -> line.startsWith(RestartStep.WORD) ? RestartStep.parse(line) : RequestStep.parse(line))
                 .toList();
     }
 
-    static String print(List<Step> steps) {
+    static String print(List<SequenceStep> steps) {
         return steps.stream().map(step -> step + "\n").collect(Collectors.joining());
     }
 }

@@ -1,15 +1,15 @@
 package quire.system.differential.service;
 
 import java.util.List;
-import quire.system.differential.sequence.Restart;
+import quire.system.differential.sequence.RestartStep;
 
 /** Kafka or Quire. */
-public interface Service extends AutoCloseable {
+public interface ComparedService extends AutoCloseable {
     /** Returns once it serves. */
     void start();
 
     /** Returns once it serves again. */
-    void restart(Restart restart);
+    void restart(RestartStep restart);
 
     /** The ids of the nodes that are running. */
     List<Integer> nodes();

@@ -10,33 +10,33 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 import quire.system.differential.client.Fields;
 import quire.system.differential.client.SequenceClient;
-import quire.system.differential.sequence.Request;
+import quire.system.differential.sequence.RequestStep;
 
 /** Splits a request among Quire's leaders or coordinators, as a client would. Kafka is sent the same parts. */
-record Router(SequenceClient quire) {
+record RequestSplitter(SequenceClient quire) {
     /** The lane of a part that any node can answer. */
     static final int ANY = -1;
 
-    static boolean goesToLeaders(Request request) {
+    static boolean goesToLeaders(RequestStep request) {
         return switch (request.api()) {
             case PRODUCE, FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH, DELETE_RECORDS -> true;
             default -> false;
         };
     }
 
-    static boolean goesToAll(Request request) {
+    static boolean goesToAll(RequestStep request) {
         return switch (request.api()) {
             case LIST_GROUPS, DESCRIBE_LOG_DIRS -> true;
             default -> false;
         };
     }
 
-    static boolean goesToCoordinators(Request request) {
+    static boolean goesToCoordinators(RequestStep request) {
         return request.body().has("groupId") || Fields.groups(request.body()).isArray();
     }
 
     /** The parts, by lane. */
-    Map<Integer, Request> split(Request request) {
+    Map<Integer, RequestStep> split(RequestStep request) {
         if (goesToLeaders(request)) {
             return split(request, partitionsOf(request), this::keepPartitionsOf);
         }
@@ -53,9 +53,9 @@ record Router(SequenceClient quire) {
         return Map.of(ANY, request);
     }
 
-    private static Map<Integer, Request> split(
-            Request request, List<Integer> lanes, ObjIntConsumer<ObjectNode> narrow) {
-        Map<Integer, Request> parts = new LinkedHashMap<>();
+    private static Map<Integer, RequestStep> split(
+            RequestStep request, List<Integer> lanes, ObjIntConsumer<ObjectNode> narrow) {
+        Map<Integer, RequestStep> parts = new LinkedHashMap<>();
         for (int lane : lanes) {
             parts.computeIfAbsent(lane, _ -> {
                 ObjectNode body = request.body().deepCopy();
@@ -66,7 +66,7 @@ record Router(SequenceClient quire) {
         return parts;
     }
 
-    private List<Integer> partitionsOf(Request request) {
+    private List<Integer> partitionsOf(RequestStep request) {
         return Fields.topics(request.body())
                 .valueStream()
                 .flatMap(topic -> Fields.partitions(topic).valueStream().map(partition -> leader(topic, partition)))

@@ -4,7 +4,7 @@ package quire.system.differential.sequence;
  * Restarts every node. Kafka's one node reloads all its groups and raises all its epochs when it restarts, so each kind
  * must do as much to Quire.
  */
-public enum Restart implements Step {
+public enum RestartStep implements SequenceStep {
     /** Kills all nodes at once. */
     CRASH,
     /** Stops each node in turn, so that it hands over. */
@@ -16,7 +16,7 @@ public enum Restart implements Step {
 
     static final String WORD = "restart ";
 
-    static Restart parse(String line) {
+    static RestartStep parse(String line) {
         return valueOf(line.substring(WORD.length()).strip());
     }
 
