@@ -48,14 +48,19 @@ record StateCheck(TopicView topics, Function<RequestStep, Map<String, String>> a
                         partition)
                 .get("topics" + at + "offset");
         for (long offset = start == null ? -1 : Long.parseLong(start); offset >= 0; ) {
-            String batches = ask(
-                            FETCH,
-                            12,
-                            "{topics:[{topic:'%s',partitions:[{partition:%d,fetchOffset:%d,partitionMaxBytes:1048576}]}]}",
-                            topic,
-                            partition,
-                            offset)
-                    .getOrDefault("responses" + at + "records", "");
+            Map<String, String> facts = ask(
+                    FETCH,
+                    12,
+                    "{topics:[{topic:'%s',partitions:[{partition:%d,fetchOffset:%d,partitionMaxBytes:1048576}]}]}",
+                    topic,
+                    partition,
+                    offset);
+            String batches = facts.getOrDefault("responses" + at + "records", "");
+            String end = facts.get("responses" + at + "highWatermark");
+            if (batches.isEmpty() && end != null && Long.parseLong(end) != offset) {
+                throw new AssertionError(
+                        "neither side gave messages " + offset + " to " + end + ", so the test is blind to them");
+            }
             offset = LAST_OFFSET
                     .matcher(batches)
                     .results()

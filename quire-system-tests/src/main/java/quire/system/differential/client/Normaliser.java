@@ -125,7 +125,8 @@ final class Normaliser {
             if (isAnothers(item, name.asText())) {
                 continue;
             }
-            String key = text(memory.topics.meaningOfId(name.asText()));
+            String key = text(memory.topics.meaningOfId(name.asText()))
+                    + (item.hasNonNull("groupInstanceId") ? " static" : "");
             // A fetch may come back to a topic, with other partitions.
             while (!seen.add(key) && request.api() != ApiKeys.FETCH) {
                 key += " again";

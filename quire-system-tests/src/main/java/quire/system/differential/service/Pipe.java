@@ -12,13 +12,17 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A connection to one node, with requests and answers as JSON. It connects again after the node has closed it. */
@@ -107,7 +111,24 @@ public final class Pipe implements AutoCloseable {
         }
         ApiMessage answer = request.api().messageType.newResponse();
         answer.read(new ByteBufferAccessor(bytes), request.version());
-        return toJson(answer, request.version());
+        ObjectNode json = toJson(answer, request.version());
+        if (answer instanceof FetchResponseData fetched) {
+            addRecords(fetched, json);
+        }
+        return json;
+    }
+
+    /** Kafka's converter is meant for logs, and leaves them empty. */
+    private static void addRecords(FetchResponseData answer, ObjectNode json) {
+        Iterator<JsonNode> converted = json.findParents("records").iterator();
+        for (var topic : answer.responses()) {
+            for (var partition : topic.partitions()) {
+                byte[] bytes = partition.records() instanceof MemoryRecords records
+                        ? Utils.toArray(records.buffer())
+                        : new byte[0];
+                ((ObjectNode) converted.next()).put("records", bytes);
+            }
+        }
     }
 
     private static ObjectNode toJson(ApiMessage message, int version) {
