@@ -84,6 +84,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [load-generator](load-generator.md): a generator that can't flatter either broker
 - [fault-test](fault-test.md): what it is made of, and how we know that it can fail
 - [independent-review](independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
+- [differential-test](differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
 
 ## Bugs that tests found
 

@@ -1,0 +1,61 @@
+# Comparing with Apache Kafka
+
+Each review found about ten wrong answers, and five of the last ten showed at once when the same requests went to Kafka. So
+`bin/differential` sends random sequences to both.
+
+## One Kafka node, not three
+
+A request for several partitions has to be split by leader, and two clusters never agree on leaders. With three Kafka nodes,
+the two sides would get different requests, and a fetch's rule about its first batch couldn't be compared at all. One node
+leads everything, so it can be sent exactly the parts that Quire's nodes get. It is also one JVM rather than three. Three
+nodes were not tried. The price is that `NOT_LEADER_OR_FOLLOWER` and its hints are not compared.
+
+That node reloads all its groups when it restarts, and a reload has visible effects. So every kind of restart goes through
+all of Quire's nodes too. Restarts take most of a round's 25 to 60 s, so 24 sequences share them, each as its own tenant.
+
+## Symbols and facts
+
+A sequence is the protocol's own fields, with symbols such as `'current'` where an id or epoch belongs, so any subsequence can
+be played. Answers are flattened whole, and every field is compared unless the normaliser names it. An epoch stands for the
+number of restarts before it. Kafka's one node and Quire's journals count differently, and Quire may move a leader at any time.
+
+Pipelined requests go to both in one write, except that the test waits after a change to Kafka's metadata: Kafka confirms
+those before its broker has applied them.
+
+## What went wrong
+
+- **It compared no messages at first.** Kafka's JSON converter writes every `records` field as empty, so both sides always
+  agreed, for over 200,000 requests. The planted starvation gave it away by not being found. I first blamed a warm cache,
+  and tried to flush it with 100 MB of filler. The final check now fails if it can't read up to a partition's end.
+- Timestamps from 1970 made Kafka forget producers at each restart.
+- Killing all nodes and starting only two is an outage by design, so a node is left down only after a rolling restart.
+- `ready` doesn't mean that leadership has gone home, when traffic is light. 6 of 24 sequences met a move, until the test
+  waited for each partition's first replica to lead.
+- Three differences were Kafka's own doing. Replaying its metadata, it gives a topic the settings of a deleted one of the same
+  name, so the test waits for a snapshot before stopping it. It forgets a producer whose messages were deleted. And once
+  it never answered an AlterConfigs that named a topic twice.
+- The coordinator library, which both sides run, changes a group's existence in memory before it writes, or without ever
+  writing: a commit that stores nothing makes a group, and a former member's JoinGroup drops an empty group of the consumer
+  protocol. What is seen then depends on other groups' writes to the shard. The sequences keep clear of both.
+
+## What it found in Quire
+
+DescribeQuorum closed the connection in versions 0 and 1. A topic or setting that a request named twice was changed twice.
+A topic deleted by id went unnamed in the answer. zstd was accepted in versions from before it. Three refusals had other
+codes than Kafka's. The rest is in [docs/clients.md](../docs/clients.md#differences-from-apache-kafka).
+
+## Four known bugs, put back
+
+Each alone, as a patch in `quire-simulator/mutations`, with `--seed 1` on a busy 32-core machine. Times include starting both
+sides. Differences are reported when a round ends.
+
+| patch | found in | sequences of 24 that differed | first shown by |
+|---|---|---|---|
+| `offsets-lose-their-topic` | the first round, 46 s | 7 | an offset missing from OffsetFetch |
+| `requests-overtake` | the first round, 43 s | 11 | DeleteRecords of a partition that Kafka no longer had |
+| `fresh-records-go-first` | the first round, 42 s | 7 | no records for a fetch's first partition |
+| `list-the-current-epoch` | the first round, 34 s | 14 | a look-up by time, in the wrong era |
+
+The last was shrunk to four lines. Each attempt that needs a restart takes 10 s or more, and 150 s shared among several
+kinds of mismatch left the first two long. So the time now goes first to the shortest finding, and whole APIs are cut
+before single requests.
