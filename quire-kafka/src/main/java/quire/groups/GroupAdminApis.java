@@ -94,7 +94,8 @@ final class GroupAdminApis {
                     budget.requireRoom();
                     return question.apply(turn.library(), List.of(turn.groupId()))
                             .thenApply(answers -> {
-                                budget.spend(
+                                turn.spend(
+                                        budget,
                                         answers.getFirst().size(new ObjectSerializationCache(), context.version()));
                                 return answers.getFirst();
                             });

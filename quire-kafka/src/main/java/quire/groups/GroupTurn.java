@@ -10,8 +10,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.groups.limits.Admission;
 import quire.groups.limits.GroupUsage;
+import quire.groups.limits.ReplyBudget;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
+import quire.model.Topic;
 
 /** One request's turn with one group, on the scheduler's thread. */
 final class GroupTurn {
@@ -56,6 +58,12 @@ final class GroupTurn {
 
     boolean hasJoined() {
         return joined;
+    }
+
+    /** Throws if the answer is to be left out of the reply. */
+    void spend(ReplyBudget budget, long answerBytes) {
+        budget.spend(answerBytes);
+        library.scheduler().chargeRead(Topic.tenantOf(groupId), answerBytes);
     }
 
     /** A deferred group has no live members, and is deleted without being loaded. */

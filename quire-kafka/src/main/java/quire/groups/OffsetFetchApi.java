@@ -85,7 +85,10 @@ final class OffsetFetchApi {
             return (group.topics() == null
                             ? fetchAll(turn.library(), context, group, stable)
                             : fetchListed(turn.library(), context, group, stable))
-                    .thenApply(answer -> spend(budget, answer));
+                    .thenApply(answer -> {
+                        turn.spend(budget, sizeOf(answer));
+                        return answer;
+                    });
         };
         boolean allKnown =
                 group.topics() == null || group.topics().stream().allMatch(asked -> lookUp(asked, context) != null);
@@ -95,7 +98,8 @@ final class OffsetFetchApi {
                         : Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS));
     }
 
-    private static OffsetFetchResponseGroup spend(ReplyBudget budget, OffsetFetchResponseGroup answer) {
+    /** It stops reading metadata once the answer is too large anyway. */
+    private static long sizeOf(OffsetFetchResponseGroup answer) {
         long bytes = 0;
         for (OffsetFetchResponseTopics topic : answer.topics()) {
             bytes += topic.name().length()
@@ -104,8 +108,7 @@ final class OffsetFetchApi {
                 bytes += Utils.utf8Length(topic.partitions().get(i).metadata());
             }
         }
-        budget.spend(bytes);
-        return answer;
+        return bytes;
     }
 
     /** Asks twice: only when it is given topic ids can the library leave out offsets of a name's earlier topics. */

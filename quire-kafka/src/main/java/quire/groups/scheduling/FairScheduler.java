@@ -32,6 +32,9 @@ public final class FairScheduler implements CoordinatorEventProcessor {
     /** A tenant with quotas gets a third of the thread at most, even when nobody else wants it. */
     private static final int TIME_FACTOR = 3;
 
+    /** How many bytes read cost as much as one written. */
+    private static final int READS_PER_WRITE = 8;
+
     private final ToLongFunction<String> logBytesPerSecond;
     private final Thread thread =
             Thread.ofPlatform().name("quire-groups-events").daemon().unstarted(this::work);
@@ -103,6 +106,14 @@ public final class FairScheduler implements CoordinatorEventProcessor {
             }
             LockSupport.unpark(thread);
         };
+    }
+
+    /** Charges what has been read out of a tenant's groups, which a few bytes of request can make megabytes. */
+    public synchronized void chargeRead(String tenant, long bytes) {
+        long rate = logBytesPerSecond.applyAsLong(tenant);
+        if (rate != Quota.UNLIMITED && lanes.get(tenant) instanceof Lane lane) {
+            lane.owe(TimeUnit.SECONDS.toNanos(bytes) / READS_PER_WRITE / rate, System.nanoTime());
+        }
     }
 
     /** Lets a task see the effect of what it has asked of the library so far. */

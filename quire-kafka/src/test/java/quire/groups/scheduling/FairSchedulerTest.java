@@ -51,8 +51,17 @@ class FairSchedulerTest {
 
     @Test
     void aTenantThatHasWrittenAheadOfItsRateWaitsAlone() {
+        assertWaitsAloneAfter(() -> scheduler.chargeWrite(1000).run());
+    }
+
+    @Test
+    void soDoesOneThatHasReadAheadOfIt() {
+        assertWaitsAloneAfter(() -> scheduler.chargeRead("paced", 8000));
+    }
+
+    private void assertWaitsAloneAfter(Runnable task) {
         scheduler.start();
-        run("paced", () -> scheduler.chargeWrite(1000).run()).join();
+        run("paced", task).join();
 
         CompletableFuture<Void> next = run("paced", () -> {});
         run("quiet", () -> {}).join();
