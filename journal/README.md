@@ -99,3 +99,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [two-bad-disks](two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended
 - [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
+- [screening-requests](screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
+- [shares-of-the-front-end](shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others

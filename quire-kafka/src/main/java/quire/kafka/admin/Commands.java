@@ -26,6 +26,8 @@ final class Commands {
         void addTo(Commands commands, SyncedTopics topics);
     }
 
+    private static final int MAX_MESSAGE_CHARS = 1000;
+
     private record Pending(AdminCommand command, Consumer<ApiError> answer) {}
 
     private final boolean validateOnly;
@@ -67,7 +69,7 @@ final class Commands {
                 pending.add(new Pending(command, answer));
             }
         } catch (ApiException e) {
-            answer.accept(ApiError.fromThrowable(e));
+            answer.accept(briefly(e));
         }
     }
 
@@ -85,6 +87,15 @@ final class Commands {
                             }
                         },
                         executor);
+    }
+
+    /** A message may quote a name that is itself as long as a reply's strings can be. */
+    static ApiError briefly(Throwable failure) {
+        ApiError error = ApiError.fromThrowable(failure);
+        String message = error.message();
+        return message == null || message.length() <= MAX_MESSAGE_CHARS
+                ? error
+                : new ApiError(error.error(), message.substring(0, MAX_MESSAGE_CHARS) + "...");
     }
 
     private static ApiError errorFor(AdminCommand command, AdminResult result) {

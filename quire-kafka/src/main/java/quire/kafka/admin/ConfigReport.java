@@ -55,7 +55,8 @@ final class ConfigReport {
                     .filter(entry -> keys == null || keys.isEmpty() || keys.contains(entry.name()))
                     .toList());
         } catch (ApiException e) {
-            return result.setErrorCode(Errors.forException(e).code()).setErrorMessage(e.getMessage());
+            return result.setErrorCode(Errors.forException(e).code())
+                    .setErrorMessage(Commands.briefly(e).messageWithFallback());
         }
     }
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -20,6 +21,9 @@ import quire.kafka.screen.Screen;
 
 /** One request's place in its connection's order of replies. For the loop's thread only, unless stated. */
 public final class Exchange {
+    /** A fetch has no keyed lists and its session merges repeats, so a consumer that lists all its partitions is spared. */
+    private static final int FEW_FETCH_ITEMS = 4096;
+
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     final Lane lane;
@@ -68,7 +72,7 @@ public final class Exchange {
 
     /** @throws org.apache.kafka.common.errors.InvalidRequestException if the body is malformed or excessive */
     public <R extends ApiMessage> R parse(R empty, ByteBuffer body) {
-        return demand.items() <= Screen.FEW_ITEMS
+        return demand.items() <= (header.apiKey() == ApiKeys.FETCH ? FEW_FETCH_ITEMS : Screen.FEW_ITEMS)
                 ? Codec.parseScreened(empty, body, version())
                 : Codec.parse(empty, body, version(), partitionsToAllowFor());
     }

@@ -15,7 +15,10 @@ final class Probing {
     /** A few milliseconds' worth, which is about 200 equal keys. */
     private static final int SPARE_STEPS = 3_000_000;
 
-    private static final int STEPS_PER_ITEM = 256;
+    /** For requests too long for an event loop, whose time is charged to their tenant. */
+    private static final int STEPS_PER_ITEM = 40;
+
+    private static final int EQUAL_STEPS_PER_ITEM = 256;
     private static final int FIRST_SLOTS = 5;
     private static final int EMPTY = -1;
 
@@ -26,8 +29,10 @@ final class Probing {
     /** @param crowding how many times the cost of that many consecutive keys to allow */
     Probing(int items, long partitions, int crowding) {
         isTrusted = partitions >= Screen.MAX_ITEMS;
-        equalStepsLeft = SPARE_STEPS + (long) STEPS_PER_ITEM * Math.max(0, items - Screen.ITEMS_ON_LOOP);
-        stepsLeft = equalStepsLeft + (isTrusted ? 0 : crowding * partitions * partitions);
+        long itemsBeyondLoop = Math.max(0, items - Screen.ITEMS_ON_LOOP);
+        equalStepsLeft = SPARE_STEPS + EQUAL_STEPS_PER_ITEM * itemsBeyondLoop;
+        stepsLeft =
+                isTrusted ? 0 : SPARE_STEPS + crowding * (partitions * partitions + STEPS_PER_ITEM * itemsBeyondLoop);
     }
 
     /** The parser sizes its table for the list, and grows it at the last element. A reply's table grows all the way. */
