@@ -14,7 +14,7 @@
    library is shown only that. A copy of the map, whole or in part, changes no value, so compaction needs no markers:
    append the copy, and trim once it has committed. The library counts positions of its own and never sees the copy.
 
-The map stays in memory, so compaction reads nothing. A shard compacts at three times its live size plus 32 KiB.
+The map stayed in memory, so compaction read nothing, until [it became an index](group-limits.md). A shard compacts at three times its live size plus 32 KiB.
 
 **Measured** on the in-memory broker: 30,000 topics and groups on one node, one run each. "Load" is from the election
 for a third of the shards until they answer. It leaves out the disk, which can only widen the gap.
