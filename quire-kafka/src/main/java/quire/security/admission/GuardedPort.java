@@ -27,7 +27,9 @@ import quire.security.Tls;
  * faster than the port's {@link FairWorkers} can do handshakes.
  */
 public final class GuardedPort implements AutoCloseable {
-    private static final int ACCEPT_BACKLOG = 4096;
+    /** The kernel lowers it to net.core.somaxconn. */
+    private static final int ACCEPT_BACKLOG = 16_384;
+
     private static final int CLOSE_MILLIS = 200;
 
     /** The protocol behind a port. */
