@@ -102,3 +102,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
 - [screening-requests](screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
 - [shares-of-the-front-end](shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
+- [bounding-strangers](bounding-strangers.md): one guard for four ports, and a TLS record that held an event loop for a quarter of a second
+- [checking-credentials](checking-credentials.md): operators fail closed, certificates fail to the old ones

@@ -170,7 +170,7 @@ class StrangersTest {
     private static List<Socket> connect(int port, int count) throws IOException {
         List<Socket> sockets = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            var channel = SocketChannel.open().bind(new InetSocketAddress("127.1.0." + (1 + i % 70), 0));
+            var channel = SocketChannel.open().bind(new InetSocketAddress("127.1.0." + (1 + i % 250), 0));
             sockets.add(channel.socket());
             channel.connect(new InetSocketAddress("127.0.0.1", port));
             channel.configureBlocking(false);
