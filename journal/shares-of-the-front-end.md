@@ -21,3 +21,12 @@ their own queues on five threads. Its time on the loop is limited only relative 
 **Result.** On three secure nodes with default heaps and quotas, on a shared machine with a load average of 20 to 70,
 `HostileTenant` ran on 64 connections beside a quiet tenant for 35 s. The quiet tenant's p99 was 20 ms for writes of 64 KB, 23 ms from
 write to read, 21 ms for commits, 82 ms for a login, 19 ms for a listing and 15 ms for creating a topic. That is one run.
+
+Three more runs of 15 s each gave the hostile tenant one kind of misdeed, and the quiet one old reads and compressed writes too.
+The table has the quiet tenant's p99 in milliseconds. The load average was 66 to 92 on 32 cores.
+
+| the other tenant | write | compressed write | old read | commit | login | listing |
+|---|---|---|---|---|---|---|
+| long lists in Produce, Fetch and ListOffsets, on 24 connections | 66 | 73 | 41 | 55 | 250 | 102 |
+| batches that inflate to 120 MB, on 24 | 11 | 12 | 10 | 10 | 66 | 12 |
+| writes and fetches half sent or unread, on 300 | 17 | 18 | 11 | 13 | 69 | 32 |

@@ -205,6 +205,14 @@ class ExcessiveRequestTest {
     }
 
     @Test
+    void aNameTooLongToQuoteInAnErrorStillGetsOne() {
+        var create = new CreateTopicsRequestData();
+        create.topics().add(new CreateTopicsRequestData.CreatableTopic().setName("acme." + "x".repeat(32_760)));
+
+        assertThat(errorsIn(acme.call(create, ApiMessage.class))).containsExactly(Errors.INVALID_TOPIC_EXCEPTION);
+    }
+
+    @Test
     void aStringThatWouldOutgrowItsLengthFieldClosesTheConnectionUnserved() {
         byte[] frame = acme.frame(new FindCoordinatorRequestData().setKey("acme." + "x".repeat(20_000)), 0);
         Arrays.fill(frame, frame.length - 20_000, frame.length, (byte) 0xFF);
