@@ -3,6 +3,7 @@ package quire.system.differential.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -108,7 +109,9 @@ final class Normaliser {
 
     private void items(String path, JsonNode items) {
         Set<String> seen = new HashSet<>();
-        for (JsonNode item : items) {
+        // Members whose ids the client doesn't know may share a key, and come in any order.
+        Comparator<JsonNode> order = Comparator.comparing(item -> item.has("memberId") ? text(item.toString()) : "");
+        for (JsonNode item : items.valueStream().sorted(order).toList()) {
             JsonNode name = Fields.first(
                     item,
                     "groupId",
