@@ -57,13 +57,20 @@ final class ClientMemory {
                 String path = "responses[%s].partitionResponses[%d].".formatted(key, index);
                 String offset = facts.get(path + "baseOffset");
                 var view = topics.partition(name, index);
+                SentBatches history =
+                        view.producers.get(sent.at("/records/producer").asText());
+                if (history != null
+                        && !history.isNew()
+                        && sent.at("/records/sequence").asText().equals("older")) {
+                    // Only Quire may accept it, and both clients must go on to send the same.
+                    continue;
+                }
                 if (offset != null) {
                     view.end = Math.max(
                             view.end,
                             Long.parseLong(offset) + sent.at("/records/count").asInt());
                 }
-                SentBatches history =
-                        view.producers.get(sent.at("/records/producer").asText());
+
                 if (history != null) {
                     facts.put(path + "newProducer", "" + history.isNew());
                     history.answered(offset != null);
