@@ -15,7 +15,12 @@ class LayeringTest {
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("quire");
     private static final String[] STATE_MACHINES = {
-        "quire.model..", "quire.partition..", "quire.replication..", "quire.controller..", "quire.broker.."
+        "quire.model..",
+        "quire.protocol..",
+        "quire.partition..",
+        "quire.replication..",
+        "quire.controller..",
+        "quire.broker.."
     };
 
     @Test
@@ -39,11 +44,12 @@ class LayeringTest {
     @Test
     void theCoresPackagesDependOnlyDownwards() {
         mayUseOnly("model");
+        mayUseOnly("protocol", "model");
         mayUseOnly("partition", "model");
-        mayUseOnly("replication", "model");
-        mayUseOnly("controller", "model");
+        mayUseOnly("replication", "model", "protocol");
+        mayUseOnly("controller", "model", "protocol");
         mayUseOnly("storage", "model", "partition");
-        mayUseOnly("broker", "model", "partition", "replication", "controller", "storage");
+        mayUseOnly("broker", "model", "protocol", "partition", "replication", "controller", "storage");
     }
 
     @Test

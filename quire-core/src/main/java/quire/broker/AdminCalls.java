@@ -11,13 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quire.broker.AdminLine.Exchange;
 import quire.controller.AdminCallers;
-import quire.controller.ControlMessage.AdminReply;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
 import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.Ticks;
+import quire.protocol.ControlMessage.AdminReply;
 
 /** This node's requests to the controller: sent again when it changes, answered once the local metadata shows them. Each tenant has an {@link AdminLine} of its own, and so waits for no other. */
 final class AdminCalls {

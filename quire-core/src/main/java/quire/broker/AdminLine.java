@@ -6,11 +6,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quire.controller.ControlMessage.AdminReply;
-import quire.controller.ControlMessage.AdminRequest;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ByteWriter;
+import quire.protocol.ControlMessage.AdminReply;
+import quire.protocol.ControlMessage.AdminRequest;
 
 /**
  * One tenant's calls to the controller from this node. They go in order, in requests of bounded size, one request at a

@@ -1,11 +1,11 @@
 package quire.broker;
 
 import org.jspecify.annotations.Nullable;
-import quire.broker.CopyMessage.SomeBatches;
-import quire.broker.CopyMessage.State;
-import quire.broker.CopyMessage.WantState;
 import quire.model.Ticks;
 import quire.partition.JournalState;
+import quire.protocol.CopyMessage.SomeBatches;
+import quire.protocol.CopyMessage.State;
+import quire.protocol.CopyMessage.WantState;
 
 /**
  * One round of catching up a replica that the leader's tail no longer reaches: fetch the leader's state, copy the

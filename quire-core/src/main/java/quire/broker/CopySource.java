@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quire.broker.CopyMessage.SomeBatches;
-import quire.broker.CopyMessage.WantBatches;
 import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.partition.Partition;
+import quire.protocol.CopyMessage.SomeBatches;
+import quire.protocol.CopyMessage.WantBatches;
 import quire.storage.Replica;
 
 /** Answers one request of another replica for batches. Nothing is kept between requests. */

@@ -9,8 +9,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.capacity.SpaceNotices;
-import quire.broker.capacity.StoredBytesMessage;
-import quire.controller.ControlMessage;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.ClusterState;
@@ -19,7 +17,10 @@ import quire.model.Message;
 import quire.model.NodeInfo;
 import quire.model.Topic;
 import quire.model.Topology;
-import quire.replication.ReplicationMessage;
+import quire.protocol.ControlMessage;
+import quire.protocol.CopyMessage;
+import quire.protocol.ReplicationMessage;
+import quire.protocol.StoredBytesMessage;
 import quire.storage.Store;
 
 /**

@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import quire.controller.NodeReport.Delay;
+import quire.protocol.NodeReport.Delay;
 
 /** The results of this node's {@link FollowerRace}s, gathered for the controller. */
 final class FollowerDelays {

@@ -3,9 +3,10 @@ package quire.broker;
 import org.jspecify.annotations.Nullable;
 import quire.model.Ticks;
 import quire.partition.JournalState;
+import quire.protocol.CopyMessage;
+import quire.protocol.ReplicationMessage;
 import quire.replication.JournalClock;
 import quire.replication.JournalFollower;
-import quire.replication.ReplicationMessage;
 
 /** This node's time as a follower of one leader: streaming its tail, or copying partitions when too far behind for that. */
 final class Following {

@@ -1,6 +1,6 @@
 package quire.broker;
 
-import quire.replication.ReplicationMessage.LogShape;
+import quire.protocol.ReplicationMessage.LogShape;
 import quire.storage.Replica;
 
 /**

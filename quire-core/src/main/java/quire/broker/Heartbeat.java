@@ -2,9 +2,9 @@ package quire.broker;
 
 import java.util.ArrayList;
 import java.util.List;
-import quire.controller.ControlMessage;
-import quire.controller.NodeReport;
 import quire.model.JournalRow;
+import quire.protocol.ControlMessage;
+import quire.protocol.NodeReport;
 import quire.storage.Store;
 
 /** Answers the controller's pings, each time with a report of how this node and its journals are doing. */

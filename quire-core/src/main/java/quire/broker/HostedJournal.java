@@ -3,7 +3,6 @@ package quire.broker;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.BrokerStatus.Role;
-import quire.controller.ControlMessage;
 import quire.model.Entry;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
@@ -11,8 +10,10 @@ import quire.model.Member;
 import quire.model.OffsetRange;
 import quire.partition.JournalState;
 import quire.partition.TurnedAway;
+import quire.protocol.ControlMessage;
+import quire.protocol.CopyMessage;
+import quire.protocol.ReplicationMessage;
 import quire.replication.JournalClock;
-import quire.replication.ReplicationMessage;
 import quire.storage.Replica;
 
 /** This node's replica of one journal, in whichever role the journal's row gives it. */

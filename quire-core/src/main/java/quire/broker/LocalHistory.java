@@ -3,11 +3,11 @@ package quire.broker;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.NodeHistory;
 import quire.model.Bookmark;
 import quire.model.ClusterState;
 import quire.model.Lineage;
 import quire.model.Topic;
+import quire.protocol.NodeHistory;
 import quire.storage.Replica;
 import quire.storage.Store;
 

@@ -4,18 +4,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import quire.controller.ControlMessage.Backlog;
-import quire.controller.ControlMessage.FirstPull;
-import quire.controller.ControlMessage.Hello;
-import quire.controller.ControlMessage.Knock;
-import quire.controller.ControlMessage.Offer;
-import quire.controller.ControlMessage.Outset;
-import quire.controller.ControlMessage.Pull;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
 import quire.model.Ticks;
+import quire.protocol.ControlMessage.Backlog;
+import quire.protocol.ControlMessage.FirstPull;
+import quire.protocol.ControlMessage.Hello;
+import quire.protocol.ControlMessage.Knock;
+import quire.protocol.ControlMessage.Offer;
+import quire.protocol.ControlMessage.Outset;
+import quire.protocol.ControlMessage.Pull;
 
 /** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
 final class MetadataFeed {

@@ -2,7 +2,6 @@ package quire.broker;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import quire.controller.ControlMessage;
 import quire.model.ClusterState;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
@@ -10,6 +9,7 @@ import quire.model.Member;
 import quire.model.Message;
 import quire.model.Topology;
 import quire.partition.JournalState;
+import quire.protocol.ControlMessage;
 import quire.replication.Surroundings;
 import quire.storage.Store;
 

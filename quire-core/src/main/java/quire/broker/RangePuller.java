@@ -4,10 +4,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import quire.broker.CopyMessage.SomeBatches;
-import quire.broker.CopyMessage.WantBatches;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
+import quire.protocol.CopyMessage.SomeBatches;
+import quire.protocol.CopyMessage.WantBatches;
 
 /** Fetches ranges of offsets from the journal's other replicas into this one, turning to another when one can't help. */
 final class RangePuller {

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.ControlMessage;
 import quire.model.Member;
 import quire.model.Ticks;
+import quire.protocol.ControlMessage;
 
 /** Keeps what the controllers have said against this process, and against others with its id, for the operator to see. */
 final class RegistrationNotices {

@@ -6,6 +6,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.BrokerStatus.Damage;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
+import quire.protocol.CopyMessage;
 
 /** Mends what the store finds damaged in one replica, by copying it from another, whatever role this one has. */
 final class Repairs {

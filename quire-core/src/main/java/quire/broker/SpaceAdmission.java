@@ -5,7 +5,6 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.capacity.QuietReserve;
 import quire.broker.capacity.StoredBytesCensus;
-import quire.broker.capacity.StoredBytesMessage;
 import quire.broker.capacity.StoredBytesQuota;
 import quire.broker.capacity.TenantBytes;
 import quire.model.ClusterState;
@@ -14,6 +13,7 @@ import quire.model.Network;
 import quire.model.Tenants;
 import quire.model.Topic;
 import quire.partition.JournalState;
+import quire.protocol.StoredBytesMessage;
 
 /** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
 final class SpaceAdmission {

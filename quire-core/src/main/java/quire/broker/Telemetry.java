@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.TenantLoad;
-import quire.controller.NodeReport.Commits;
 import quire.model.Batches;
 import quire.model.Histogram;
 import quire.model.Ticks;
+import quire.protocol.NodeReport.Commits;
 
 /** What the engine counts for operators. Plain fields, since only its thread touches them. */
 final class Telemetry {

@@ -3,13 +3,6 @@ package quire.controller;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
-import quire.controller.ControlMessage.AboutJournal;
-import quire.controller.ControlMessage.AdminReply;
-import quire.controller.ControlMessage.AdminRequest;
-import quire.controller.ControlMessage.Commit;
-import quire.controller.ControlMessage.Ping;
-import quire.controller.ControlMessage.Pong;
-import quire.controller.ControlMessage.Yield;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -18,6 +11,14 @@ import quire.model.Member;
 import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Ticks;
+import quire.protocol.ControlMessage;
+import quire.protocol.ControlMessage.AboutJournal;
+import quire.protocol.ControlMessage.AdminReply;
+import quire.protocol.ControlMessage.AdminRequest;
+import quire.protocol.ControlMessage.Commit;
+import quire.protocol.ControlMessage.Ping;
+import quire.protocol.ControlMessage.Pong;
+import quire.protocol.ControlMessage.Yield;
 
 /**
  * The controller for one term of the quorum. It has one commit in flight at most; whatever arrives meanwhile is decided

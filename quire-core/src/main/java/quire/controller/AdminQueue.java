@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import quire.controller.ControlMessage.AdminRequest;
 import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.Member;
@@ -13,6 +12,7 @@ import quire.model.Receipt;
 import quire.model.Receipts;
 import quire.model.Tenants;
 import quire.model.Ticks;
+import quire.protocol.ControlMessage.AdminRequest;
 
 /**
  * Admin requests that await a commit. Each is carried out once at most, however often and late it arrives. A commit takes

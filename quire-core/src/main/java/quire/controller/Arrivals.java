@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import quire.controller.NodeReport.Commits;
 import quire.model.Topology;
+import quire.protocol.NodeReport.Commits;
 
 /**
  * How many journals a node can start to lead in one second without its clients feeling it.

@@ -2,10 +2,11 @@ package quire.controller;
 
 import java.util.ArrayList;
 import java.util.List;
-import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
 
 /** Everything that moves journals by choice, as opposed to {@link Elections}, which moves them because it must. */
 final class Balancing {

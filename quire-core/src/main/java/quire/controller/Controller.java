@@ -8,12 +8,6 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.ControlMessage.Backlog;
-import quire.controller.ControlMessage.FirstPull;
-import quire.controller.ControlMessage.Hello;
-import quire.controller.ControlMessage.Offer;
-import quire.controller.ControlMessage.Outset;
-import quire.controller.ControlMessage.Pull;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
@@ -21,6 +15,13 @@ import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.Ticks;
+import quire.protocol.ControlMessage;
+import quire.protocol.ControlMessage.Backlog;
+import quire.protocol.ControlMessage.FirstPull;
+import quire.protocol.ControlMessage.Hello;
+import quire.protocol.ControlMessage.Offer;
+import quire.protocol.ControlMessage.Outset;
+import quire.protocol.ControlMessage.Pull;
 
 /**
  * One voter of the controller quorum. Every voter keeps the committed metadata and hands it to nodes that ask, so a node

@@ -10,6 +10,7 @@ import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.protocol.ControlMessage;
 
 /**
  * Tells a second process with a running node's id from the replacement of one that has just died, by asking the node. Every

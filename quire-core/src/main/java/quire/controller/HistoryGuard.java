@@ -15,6 +15,7 @@ import quire.model.JournalRow;
 import quire.model.Lineage;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.protocol.NodeHistory;
 
 /**
  * Keeps one active controller from building on metadata that has gone back. It checks what each node knows against the

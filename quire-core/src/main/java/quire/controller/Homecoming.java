@@ -7,10 +7,11 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
 
 /**
  * Hands each journal's leadership to its {@linkplain JournalRow#home home} whenever that node can take it. So a node

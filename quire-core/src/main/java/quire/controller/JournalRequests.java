@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRequest;
 import quire.model.JournalRequest.ProposeInSync;
 import quire.model.JournalRequest.Resign;
@@ -12,6 +11,7 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
 
 /**
  * What replicas have asked about their journals, until it is decided. Most of it is holding up writes, and is due at

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quire.controller.NodeReport.Load;
 import quire.model.JournalRow;
+import quire.protocol.NodeReport.Load;
 
 /**
  * How heavy each journal is beside the others: the average one weighs 1. Weights are shares, and are remembered through

@@ -5,6 +5,7 @@ import java.util.TreeMap;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.NodeInfo;
+import quire.protocol.ControlMessage;
 
 /** The incarnations that have asked to be registered, until the next commit. */
 final class Registrations {

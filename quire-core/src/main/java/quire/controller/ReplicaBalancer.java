@@ -13,6 +13,7 @@ import quire.controller.Outliers.Band;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.protocol.NodeReport;
 
 /**
  * Evens out the load that nodes hold replicas of, by having two of them swap a heavy journal for a light one. That keeps

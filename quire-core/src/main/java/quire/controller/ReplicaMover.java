@@ -13,11 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,

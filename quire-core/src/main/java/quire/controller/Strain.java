@@ -7,11 +7,12 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.ControlMessage.Ping;
-import quire.controller.NodeReport.Commits;
-import quire.controller.NodeReport.Delay;
 import quire.model.JournalRow;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Ping;
+import quire.protocol.NodeReport;
+import quire.protocol.NodeReport.Commits;
+import quire.protocol.NodeReport.Delay;
 
 /**
  * Finds the nodes that can't carry a full share, whether for want of CPU, disk or network, and says how much they should.

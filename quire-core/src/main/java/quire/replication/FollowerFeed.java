@@ -9,12 +9,13 @@ import quire.model.JournalLog;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Network;
-import quire.replication.ReplicationMessage.Ack;
-import quire.replication.ReplicationMessage.Append;
-import quire.replication.ReplicationMessage.LogShape;
-import quire.replication.ReplicationMessage.Probe;
-import quire.replication.ReplicationMessage.Run;
-import quire.replication.ReplicationMessage.TooFarBehind;
+import quire.protocol.ReplicationMessage;
+import quire.protocol.ReplicationMessage.Ack;
+import quire.protocol.ReplicationMessage.Append;
+import quire.protocol.ReplicationMessage.LogShape;
+import quire.protocol.ReplicationMessage.Probe;
+import quire.protocol.ReplicationMessage.Run;
+import quire.protocol.ReplicationMessage.TooFarBehind;
 
 /** The leader's stream of entries to one incarnation of one follower: where it has got to, and what was lost. */
 final class FollowerFeed {

@@ -5,10 +5,10 @@ import java.util.List;
 import quire.model.Entry;
 import quire.model.JournalLog;
 import quire.model.JournalRow;
-import quire.replication.ReplicationMessage.Ack;
-import quire.replication.ReplicationMessage.Append;
-import quire.replication.ReplicationMessage.LogShape;
-import quire.replication.ReplicationMessage.Run;
+import quire.protocol.ReplicationMessage.Ack;
+import quire.protocol.ReplicationMessage.Append;
+import quire.protocol.ReplicationMessage.LogShape;
+import quire.protocol.ReplicationMessage.Run;
 
 /** Follows one leader for one epoch. The caller passes on only that leader's messages of that epoch. */
 public final class JournalFollower {

@@ -12,8 +12,9 @@ import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.Topology;
-import quire.replication.ReplicationMessage.Ack;
-import quire.replication.ReplicationMessage.LogShape;
+import quire.protocol.ReplicationMessage;
+import quire.protocol.ReplicationMessage.Ack;
+import quire.protocol.ReplicationMessage.LogShape;
 
 /** Leads one journal for one epoch. The caller passes on only messages of that epoch, and watches the log for commits. */
 public final class JournalLeader {

@@ -8,12 +8,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quire.controller.NodeReport.Commits;
 import quire.model.Address;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.protocol.NodeReport.Commits;
 
 /** Node 1 has restarted, and is the home of two journals that node 2 leads meanwhile. */
 class ArrivalsTest {

@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import quire.controller.ControlMessage.Yield;
 import quire.model.JournalRow;
+import quire.protocol.ControlMessage.Yield;
 
 class BalancingTest {
     record Skew(double zipf, long seed) {

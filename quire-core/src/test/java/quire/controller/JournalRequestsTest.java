@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
-import quire.controller.ControlMessage.Yield;
 import quire.model.Address;
 import quire.model.JournalRequest.ProposeInSync;
 import quire.model.JournalRequest.Resign;
@@ -15,6 +14,7 @@ import quire.model.NodeInfo;
 import quire.model.NodeInfo.Duty;
 import quire.model.NodeInfo.Liveness;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
 
 class JournalRequestsTest {
     private static final Member A = new Member(1, 1, 1);

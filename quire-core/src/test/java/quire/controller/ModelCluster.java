@@ -14,10 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import quire.controller.ControlMessage.Yield;
-import quire.controller.NodeReport.Commits;
-import quire.controller.NodeReport.Delay;
-import quire.controller.NodeReport.Load;
 import quire.model.Address;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -26,6 +22,11 @@ import quire.model.NodeInfo.Duty;
 import quire.model.NodeInfo.Liveness;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
+import quire.protocol.NodeReport.Commits;
+import quire.protocol.NodeReport.Delay;
+import quire.protocol.NodeReport.Load;
 
 /** The controller's balancing, a second at a time, over 300 journals whose nodes are only arithmetic. */
 final class ModelCluster {

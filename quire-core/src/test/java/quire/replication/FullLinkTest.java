@@ -18,6 +18,7 @@ import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.protocol.ReplicationMessage;
 
 /** A journal that is written as fast as its links can carry, with a third replica that has fallen behind. */
 class FullLinkTest {

@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.broker.Messages;
 import quire.model.ByteReader;
 import quire.model.MalformedException;
 import quire.model.Member;
+import quire.protocol.Messages;
 
 /** Reads one connection: a greeting, then messages. */
 final class Inbox extends ByteToMessageDecoder {

@@ -24,13 +24,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import quire.controller.ControlMessage;
 import quire.model.Address;
 import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Member;
 import quire.model.Message;
+import quire.protocol.ControlMessage;
 
 class PeerLinksTest {
     private static final Message PULL = new ControlMessage.Pull(new Bookmark(0, 1, 7));

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quire.broker.Messages;
 import quire.model.Address;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
@@ -29,6 +28,7 @@ import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.Topic;
 import quire.partition.JournalState;
+import quire.protocol.Messages;
 import quire.quorum.QuorumFrames;
 
 /**

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
-import quire.broker.Messages;
-import quire.controller.ControlMessage;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Message;
+import quire.protocol.ControlMessage;
+import quire.protocol.Messages;
 
 /** Carries messages as bytes. While calm it keeps each lane of each link in order, as TCP does. */
 public final class SimulatedNetwork {

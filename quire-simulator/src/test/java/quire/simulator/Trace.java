@@ -1,13 +1,13 @@
 package quire.simulator;
 
-import quire.controller.ControlMessage;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NodeInfo;
-import quire.replication.ReplicationMessage;
+import quire.protocol.ControlMessage;
+import quire.protocol.ReplicationMessage;
 
 /** Short descriptions of messages and metadata, for reading a replay. */
 final class Trace {

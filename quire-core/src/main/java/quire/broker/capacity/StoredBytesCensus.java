@@ -11,13 +11,14 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import quire.broker.capacity.StoredBytesMessage.StoredBytes;
-import quire.broker.capacity.StoredBytesMessage.TenantJournals;
-import quire.broker.capacity.StoredBytesMessage.WantStoredBytes;
 import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.protocol.StoredBytesMessage;
+import quire.protocol.StoredBytesMessage.StoredBytes;
+import quire.protocol.StoredBytesMessage.TenantJournals;
+import quire.protocol.StoredBytesMessage.WantStoredBytes;
 
 /**
  * Asks other journals' leaders what a tenant stores there, and answers the same from them. A journal that doesn't answer

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quire.controller.ControlMessage;
 import quire.model.AdminCommand;
 import quire.model.AdminCommand.ConfigureTopic;
 import quire.model.AdminCommand.CreateTopic;
@@ -26,6 +25,7 @@ import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
 import quire.model.Topic;
+import quire.protocol.ControlMessage;
 import quire.simulator.SimulatedNode;
 
 /** The simulated quorum fails any story in which the controller proposes a commit that the real one would resign over. */

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import quire.controller.ControlMessage.AdminReply;
-import quire.controller.ControlMessage.AdminRequest;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Catalog;
 import quire.model.NodeInfo.Duty;
 import quire.model.Topic;
+import quire.protocol.ControlMessage.AdminReply;
+import quire.protocol.ControlMessage.AdminRequest;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus;
-import quire.replication.ReplicationMessage;
+import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;

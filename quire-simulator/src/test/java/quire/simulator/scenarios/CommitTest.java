@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
 import quire.broker.Standing;
-import quire.replication.ReplicationMessage;
+import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedNode;
 

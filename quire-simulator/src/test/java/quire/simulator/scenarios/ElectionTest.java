@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import quire.controller.ControlMessage;
 import quire.model.AdminCommand;
 import quire.model.Topic;
+import quire.protocol.ControlMessage;
 import quire.simulator.SimulatedNode;
 
 class ElectionTest extends OneJournalStory {

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
-import quire.controller.ControlMessage;
 import quire.model.Member;
+import quire.protocol.ControlMessage;
 
 class InSyncSetTest extends OneJournalStory {
     @Test

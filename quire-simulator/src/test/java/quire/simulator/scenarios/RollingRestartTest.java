@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import quire.broker.Standing;
-import quire.controller.ControlMessage;
+import quire.protocol.ControlMessage;
 
 class RollingRestartTest extends OneJournalStory {
     @Test

@@ -1,4 +1,4 @@
-package quire.controller;
+package quire.protocol;
 
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +21,7 @@ public record NodeHistory(Bookmark onDisk, Bookmark inMemory, List<HeldLog> logs
     public record HeldLog(int journal, int lastEpoch) {}
 
     /** What the node knows and the state doesn't, leaving aside losses that an operator has accepted. */
-    Optional<String> unknownTo(ClusterState state) {
+    public Optional<String> unknownTo(ClusterState state) {
         int era = state.lineage().era().number();
         for (Bookmark bookmark : List.of(inMemory, onDisk)) {
             if (bookmark.era() >= era && !state.includes(bookmark)) {
@@ -48,7 +48,7 @@ public record NodeHistory(Bookmark onDisk, Bookmark inMemory, List<HeldLog> logs
     }
 
     /** The highest era or epoch in it. */
-    int highestEpoch() {
+    public int highestEpoch() {
         return logs.stream().mapToInt(HeldLog::lastEpoch).reduce(Math.max(onDisk.era(), inMemory.era()), Math::max);
     }
 

@@ -1,10 +1,7 @@
-package quire.broker;
+package quire.protocol;
 
-import quire.broker.capacity.StoredBytesMessage;
-import quire.controller.ControlMessage;
 import quire.model.ByteReader;
 import quire.model.Message;
-import quire.replication.ReplicationMessage;
 
 /** Reads any message between nodes. */
 public final class Messages {

@@ -1,4 +1,4 @@
-package quire.broker;
+package quire.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ import quire.model.Message;
 import quire.model.OffsetRange;
 
 /** For copying what is committed from one replica to another, by partition instead of in journal order. */
-sealed interface CopyMessage extends Message {
+public sealed interface CopyMessage extends Message {
     int FIRST_TAG = 16;
 
     int journal();
@@ -33,17 +33,16 @@ sealed interface CopyMessage extends Message {
      */
     record WantBatches(int journal, int lossEpoch, long id, int replies, long position, List<OffsetRange> ranges)
             implements CopyMessage {
-        SomeBatches answer(List<CommittedBatch> batches, List<OffsetRange> remaining) {
+        public SomeBatches answer(List<CommittedBatch> batches, List<OffsetRange> remaining) {
             return new SomeBatches(journal, lossEpoch, id, replies, batches, remaining);
         }
 
-        boolean isAnsweredBy(SomeBatches answer) {
+        public boolean isAnsweredBy(SomeBatches answer) {
             return answer.id == id && answer.replies == replies;
         }
 
         /** What still stands of this request after an answer, or null. Both ends work it out alike. */
-        @Nullable
-        WantBatches after(SomeBatches answer) {
+        public @Nullable WantBatches after(SomeBatches answer) {
             return replies > 1 && !answer.batches.isEmpty() && !answer.remaining.isEmpty()
                     ? new WantBatches(journal, lossEpoch, id, replies - 1, position, answer.remaining)
                     : null;

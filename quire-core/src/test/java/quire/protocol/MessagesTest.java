@@ -1,4 +1,4 @@
-package quire.broker;
+package quire.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import quire.controller.ControlMessage.AdminRequest;
 import quire.model.AdminCommand;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
@@ -15,7 +14,7 @@ import quire.model.MalformedException;
 import quire.model.Message;
 import quire.model.OffsetRange;
 import quire.model.Payload;
-import quire.replication.ReplicationMessage;
+import quire.protocol.ControlMessage.AdminRequest;
 
 class MessagesTest {
     @Test

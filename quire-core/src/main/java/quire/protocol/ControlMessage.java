@@ -1,4 +1,4 @@
-package quire.controller;
+package quire.protocol;
 
 import java.util.List;
 import quire.model.Address;
@@ -58,10 +58,10 @@ public sealed interface ControlMessage extends Message {
 
     /**
      * @param floor the oldest request that the node is still waiting for
-     * @param caller see {@link AdminCallers}
+     * @param caller whom the node acts for, so that callers take turns
      */
     record AdminRequest(long id, long floor, String caller, List<AdminCommand> commands) implements ToController {
-        boolean isOnlySync() {
+        public boolean isOnlySync() {
             return commands.stream().allMatch(AdminCommand.Sync.class::isInstance);
         }
     }

@@ -1,4 +1,4 @@
-package quire.broker.capacity;
+package quire.protocol;
 
 import java.util.List;
 import quire.model.ByteReader;

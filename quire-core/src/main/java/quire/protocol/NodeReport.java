@@ -1,11 +1,11 @@
-package quire.controller;
+package quire.protocol;
 
 import java.util.List;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 
 /**
- * What a node measures for the controller's {@link Balancing}.
+ * What a node measures for the controller's balancing.
  *
  * @param loads of the journals that it leads
  * @param delays of its followers, since its last report
@@ -32,11 +32,11 @@ public record NodeReport(
 
     /** @param micros how long the batches waited for their acknowledgements, in all */
     public record Commits(long batches, long micros) {
-        Commits plus(Commits other) {
+        public Commits plus(Commits other) {
             return new Commits(batches + other.batches, micros + other.micros);
         }
 
-        double meanMicros() {
+        public double meanMicros() {
             return (double) micros / batches;
         }
     }
