@@ -15,7 +15,7 @@ import quire.model.Topic;
 public interface Broker {
     int nodeId();
 
-    Standing standing();
+    ServingState servingState();
 
     /** This node's copy. It can lag, so call {@link #sync} before telling anyone that a topic doesn't exist. */
     ClusterState cluster();
@@ -67,6 +67,6 @@ public interface Broker {
         /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
         default void topicChanged(@Nullable Topic before, @Nullable Topic after) {}
 
-        default void standingChanged(Standing standing) {}
+        default void servingStateChanged(ServingState standing) {}
     }
 }

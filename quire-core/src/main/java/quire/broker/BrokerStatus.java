@@ -13,7 +13,7 @@ import quire.storage.Store;
  * @param events the latest changes of leader and liveness in the whole cluster, and this node's own, oldest first
  */
 public record BrokerStatus(
-        Standing standing,
+        ServingState standing,
         List<String> notReady,
         List<String> warnings,
         Store.Space space,

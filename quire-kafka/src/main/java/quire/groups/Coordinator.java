@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.groups.limits.GroupMemory;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
@@ -161,7 +161,7 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     /** Without a controller, the journal's row may go on naming this node long after it has been deposed. */
     private boolean isAssignedHere(Topic topic, int shard) {
         int journal = topic.journalOf(shard);
-        return broker.standing() == Standing.SERVING
+        return broker.servingState() == ServingState.SERVING
                 ? broker.cluster().topology().journal(journal).leader() == broker.nodeId()
                 : broker.led(journal) != null;
     }

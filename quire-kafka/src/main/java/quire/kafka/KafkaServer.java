@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.kafka.admin.ConfigAdmin;
 import quire.kafka.admin.LogAdmin;
 import quire.kafka.admin.TopicAdmin;
@@ -77,7 +77,7 @@ public final class KafkaServer implements AutoCloseable {
         broker.listen(fetch);
         broker.listen(new Broker.Listener() {
             @Override
-            public void standingChanged(Standing standing) {
+            public void servingStateChanged(ServingState standing) {
                 if (!standing.admitsClients()) {
                     port.dismissClients();
                 }

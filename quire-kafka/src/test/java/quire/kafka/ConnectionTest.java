@@ -41,7 +41,7 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.kafka.KafkaConfig.Limits;
 import quire.kafka.KafkaConfig.NewTopics;
 import quire.model.Topic;
@@ -236,17 +236,17 @@ class ConnectionTest {
         RawClient early = connect();
         early.ping();
 
-        node.broker.setStanding(Standing.ISOLATED);
+        node.broker.setStanding(ServingState.ISOLATED);
         assertThat(early.isClosedByServer()).isTrue();
         assertThat(connect().isClosedByServer()).isTrue();
 
-        node.broker.setStanding(Standing.SERVING);
+        node.broker.setStanding(ServingState.SERVING);
         connect().ping();
     }
 
     @Test
     void anAdriftNodeSendsAwayOnlyAClientThatKeepsAskingForMetadata() {
-        node.broker.setStanding(Standing.ADRIFT);
+        node.broker.setStanding(ServingState.ADRIFT);
         RawClient content = connect();
         RawClient lost = connect();
 

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.model.Change;
 import quire.model.Topic;
 
@@ -259,7 +259,7 @@ class FetchTest {
 
     @Test
     void anAdriftNodeKeepsItsConsumersOnlyWhileItCanConfirmThatItLeads() {
-        node.broker.setStanding(Standing.ADRIFT);
+        node.broker.setStanding(ServingState.ADRIFT);
         producer.send(fetch(topic, 0).setMaxWaitMs(100));
         assertThat(firstError(producer.receive(FetchResponseData.class))).isEqualTo(Errors.NONE);
 

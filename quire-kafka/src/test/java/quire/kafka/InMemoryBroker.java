@@ -21,7 +21,7 @@ import quire.broker.AppendResult;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -56,7 +56,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private final AtomicLong journalOriginNanos = new AtomicLong(System.nanoTime());
     private boolean holdingAppends;
     private volatile Map<Integer, CompletableFuture<Void>> suspects = Map.of();
-    private volatile Standing standing = Standing.SERVING;
+    private volatile ServingState standing = ServingState.SERVING;
 
     volatile long lastCreatorId;
     final AtomicLong syncsAsked = new AtomicLong();
@@ -149,10 +149,10 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         return suspects;
     }
 
-    public void setStanding(Standing newStanding) {
+    public void setStanding(ServingState newStanding) {
         onEngine(() -> {
             standing = newStanding;
-            listeners.forEach(listener -> listener.standingChanged(newStanding));
+            listeners.forEach(listener -> listener.servingStateChanged(newStanding));
         });
     }
 
@@ -195,7 +195,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     @Override
-    public Standing standing() {
+    public ServingState servingState() {
         return standing;
     }
 

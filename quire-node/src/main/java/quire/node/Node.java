@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
-import quire.broker.Engine;
+import quire.broker.engine.Engine;
 import quire.controller.Quorum;
 import quire.groups.Groups;
 import quire.groups.limits.GroupStats;

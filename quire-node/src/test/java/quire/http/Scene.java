@@ -10,7 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Damage;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.model.Address;
 import quire.model.Catalog;
 import quire.model.Histogram;
@@ -37,7 +37,7 @@ final class Scene {
             var address = new Address("host" + id, 9092);
             addresses.put(id, address);
             nodes.put(id, new NodeInfo(member(id), address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL));
-            reports.put(id, report(id, Standing.SERVING, VOTING));
+            reports.put(id, report(id, ServingState.SERVING, VOTING));
         }
     }
 
@@ -63,21 +63,22 @@ final class Scene {
     /** The controller hasn't noticed that either. */
     Scene restart(int id) {
         reports.put(
-                id, report(id, Standing.STARTING, new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of())));
+                id,
+                report(id, ServingState.STARTING, new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of())));
         return this;
     }
 
     /** It is in sync all the same. */
     Scene damage(int id, int journal, Damage damage) {
         var replica = new BrokerStatus.ReplicaStatus(journal, BrokerStatus.Role.FOLLOWER, 1, 9, 9, 0, 1, 0, damage, "");
-        reports.put(id, report(id, Standing.SERVING, VOTING, replica));
+        reports.put(id, report(id, ServingState.SERVING, VOTING, replica));
         return this;
     }
 
     Scene fill(int id) {
         reports.computeIfPresent(id, (_, was) -> {
             var engine = new BrokerStatus(
-                    Standing.SERVING,
+                    ServingState.SERVING,
                     List.of(),
                     List.of(),
                     Store.Space.FULL,
@@ -103,7 +104,7 @@ final class Scene {
     }
 
     private static NodeReport report(
-            int id, Standing standing, QuorumStatus quorum, BrokerStatus.ReplicaStatus... replicas) {
+            int id, ServingState standing, QuorumStatus quorum, BrokerStatus.ReplicaStatus... replicas) {
         Histogram none = new Histogram.Recorder().snapshot();
         var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, none, none);
         var engine = new BrokerStatus(
@@ -111,7 +112,7 @@ final class Scene {
         return new NodeReport(
                 id,
                 0,
-                standing == Standing.SERVING ? List.of() : List.of("starting"),
+                standing == ServingState.SERVING ? List.of() : List.of("starting"),
                 List.of(),
                 engine,
                 CONTROLLERS.contains(id) ? quorum : null,

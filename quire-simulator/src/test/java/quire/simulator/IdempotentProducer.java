@@ -105,7 +105,7 @@ final class IdempotentProducer {
         NodeProcess process = leader == JournalRow.NOBODY
                 ? null
                 : partition.cluster.node(leader).process();
-        if (process == null || !process.broker.standing().admitsClients()) {
+        if (process == null || !process.broker.servingState().admitsClients()) {
             reconnectSoon();
             return;
         }

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.model.CommittedBatch;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -47,7 +47,7 @@ final class Inspector {
 
     private boolean isServing(SimulatedNode node, Topology topology) {
         return node.process() instanceof NodeProcess process
-                && process.broker.standing() == Standing.SERVING
+                && process.broker.servingState() == ServingState.SERVING
                 && process.broker.controllerId() == cluster.consensus.leader()
                 && process.broker.cluster().topology().equals(topology)
                 && topology.node(node.id()) instanceof NodeInfo info

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
-import quire.broker.Engine;
+import quire.broker.engine.Engine;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Batches;

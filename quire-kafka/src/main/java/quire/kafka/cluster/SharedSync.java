@@ -5,7 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 
 /**
  * Lets any number of clients that name unknown topics cost the controller one question at a time. A caller never joins
@@ -29,7 +29,7 @@ final class SharedSync {
     }
 
     CompletableFuture<Boolean> request() {
-        if (broker.standing() != Standing.SERVING) {
+        if (broker.servingState() != ServingState.SERVING) {
             return CompletableFuture.completedFuture(false);
         }
         synchronized (this) {

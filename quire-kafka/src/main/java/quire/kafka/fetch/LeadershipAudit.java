@@ -7,7 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 
 /**
  * Keeps consumers from polling a deposed leader for ever.
@@ -22,7 +22,7 @@ final class LeadershipAudit {
     private long lastNanos = System.nanoTime() - INTERVAL_NANOS;
 
     void runIfDue(Broker broker, Collection<Cursor> cursors, Executor loop) {
-        if (broker.standing() == Standing.SERVING || System.nanoTime() - lastNanos < INTERVAL_NANOS) {
+        if (broker.servingState() == ServingState.SERVING || System.nanoTime() - lastNanos < INTERVAL_NANOS) {
             return;
         }
         lastNanos = System.nanoTime();

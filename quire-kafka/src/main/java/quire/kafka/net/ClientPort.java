@@ -42,7 +42,7 @@ public final class ClientPort {
 
     public ClientPort(KafkaConfig config, Broker broker) {
         this.config = config;
-        this.admitsClients = () -> broker.standing().admitsClients();
+        this.admitsClients = () -> broker.servingState().admitsClients();
         group = new MultiThreadIoEventLoopGroup(
                 config.loops().count(),
                 new ThreadPerTaskExecutor(new DefaultThreadFactory("kafka", true)),

@@ -12,7 +12,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.kafka.admin.TopicAdmin;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;
@@ -62,7 +62,7 @@ public final class MetadataApi implements Endpoint {
      * client whose repeated questions show that our answers aren't working.
      */
     private boolean keepsAskingWhileAdrift() {
-        if (directory.broker().standing() != Standing.ADRIFT) {
+        if (directory.broker().servingState() != ServingState.ADRIFT) {
             asksWhileAdrift = 0;
             return false;
         }

@@ -10,7 +10,7 @@ import quire.broker.AppendResult;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -81,8 +81,8 @@ final class StandInBroker implements Broker {
     }
 
     @Override
-    public Standing standing() {
-        return Standing.SERVING;
+    public ServingState servingState() {
+        return ServingState.SERVING;
     }
 
     @Override

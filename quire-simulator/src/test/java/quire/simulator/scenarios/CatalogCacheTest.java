@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.model.AdminCommand;
 import quire.model.CatalogImage;
 import quire.model.Login;
@@ -135,7 +135,7 @@ class CatalogCacheTest {
     /** Also checks that it then has the same catalog as everybody else. */
     private long bytesPulledByARestart(SimulatedNode restarted) {
         restarted.restart();
-        cluster.runUntil(() -> restarted.broker().standing() == Standing.SERVING, ofSeconds(10));
+        cluster.runUntil(() -> restarted.broker().servingState() == ServingState.SERVING, ofSeconds(10));
         long bytes = restarted.broker().status().counters().metadataBytes();
         cluster.runFor(ofSeconds(5));
         assertThat(cluster.nodes())

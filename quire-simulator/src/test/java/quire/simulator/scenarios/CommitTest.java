@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.SimulatedNode;
@@ -130,7 +130,7 @@ class CommitTest extends OneJournalStory {
         cluster.nodes().subList(0, 3).forEach(SimulatedNode::kill);
         cluster.runFor(ofSeconds(5));
 
-        assertThat(a.broker().standing()).isEqualTo(Standing.ADRIFT);
+        assertThat(a.broker().servingState()).isEqualTo(ServingState.ADRIFT);
         orders.produce("paid").awaitAcknowledged();
         assertThat(cluster.await(orders.latestOffsetVia(a))).hasValue(1);
     }

@@ -219,7 +219,7 @@ class OutageTest extends OneJournalStory {
         a.start();
         cluster.runFor(ofSeconds(5));
 
-        assertThat(a.broker().standing().admitsClients()).isFalse();
+        assertThat(a.broker().servingState().admitsClients()).isFalse();
         assertThat(orders.ledBy(a)).isNull();
     }
 }

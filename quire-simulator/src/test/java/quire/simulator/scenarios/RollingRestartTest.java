@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import quire.broker.Standing;
+import quire.broker.ServingState;
 import quire.protocol.ControlMessage;
 
 class RollingRestartTest extends OneJournalStory {
@@ -53,7 +53,7 @@ class RollingRestartTest extends OneJournalStory {
         c.kill();
         orders.awaitInSync(a, b);
         c.start();
-        cluster.runUntil(() -> c.broker().standing() == Standing.SERVING, ofSeconds(5));
+        cluster.runUntil(() -> c.broker().servingState() == ServingState.SERVING, ofSeconds(5));
     }
 
     private ControlMessage.Ping newControllersPing() {

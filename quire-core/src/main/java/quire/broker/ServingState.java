@@ -1,0 +1,19 @@
+package quire.broker;
+
+/** How far clients can rely on what this node knows of the cluster. */
+public enum ServingState {
+    /** Not yet registered and up to date. It must give no answer, so clients are turned away. */
+    STARTING,
+    SERVING,
+    /**
+     * It hears other nodes but no controller. Its healthy journals go on, but its metadata may be stale, so a client
+     * that asks for it should be nudged to ask another node next time.
+     */
+    ADRIFT,
+    /** It hears nobody. Clients are turned away, so that they try another node instead of waiting. */
+    ISOLATED;
+
+    public boolean admitsClients() {
+        return this == SERVING || this == ADRIFT;
+    }
+}

@@ -1,0 +1,80 @@
+package quire.broker.admission;
+
+import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Outcome;
+import quire.broker.capacity.QuietReserve;
+import quire.broker.capacity.StoredBytesCensus;
+import quire.broker.capacity.StoredBytesQuota;
+import quire.broker.capacity.TenantBytes;
+import quire.model.ClusterState;
+import quire.model.Headroom;
+import quire.model.Network;
+import quire.model.Tenants;
+import quire.model.Topic;
+import quire.partition.JournalState;
+import quire.protocol.StoredBytesMessage;
+
+/** Says whether a new batch may take up space. Repeats take none, and are never asked about. */
+public final class SpaceAdmission {
+    private final Tenants tenants;
+    private final StoredBytesCensus census;
+    private final StoredBytesQuota quota;
+    private final QuietReserve reserve;
+
+    /** @param inSync gives a journal's committed state, or null unless this node is in its in-sync set */
+    public SpaceAdmission(
+            ClusterState cluster,
+            IntFunction<@Nullable JournalState> inSync,
+            Network network,
+            LongSupplier requestIds) {
+        TenantBytes local = new TenantBytes(cluster.catalog(), inSync);
+        this.tenants = cluster.catalog().tenants();
+        this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
+        this.quota = new StoredBytesQuota(cluster, local, census);
+        this.reserve = new QuietReserve(local);
+    }
+
+    /** @param headroom of the journal's disks */
+    Outcome check(ProducedBatch write, int journal, long headroom) {
+        String tenant = write.topic().tenant();
+
+        if (tenant.equals(Topic.GROUPS)) {
+            return headroom == Headroom.EXHAUSTED ? Outcome.DISK_FULL : Outcome.OK;
+        }
+        if (tenants.isSuspended(tenant)) {
+            return Outcome.SUSPENDED;
+        }
+        if (headroom <= Headroom.FULL || (headroom != Headroom.AMPLE && !reserve.allows(tenant, journal, headroom))) {
+            return Outcome.DISK_FULL;
+        }
+        return switch (quota.check(tenant, write.batch().length)) {
+            case FITS -> Outcome.OK;
+            case OVER -> Outcome.OVER_QUOTA;
+            case UNSURE -> Outcome.UNAVAILABLE;
+        };
+    }
+
+    void charge(ProducedBatch write, int journal) {
+        quota.charge(write.topic().tenant(), write.batch().length);
+        reserve.charge(write.topic().tenant(), journal, write.batch().length);
+    }
+
+    /** To be called at each tick for each journal that this node leads. */
+    public void observe(long headroom) {
+        if (headroom != Headroom.AMPLE) {
+            reserve.noteScarcity();
+        }
+    }
+
+    public void receive(int from, StoredBytesMessage message) {
+        census.receive(from, message);
+    }
+
+    public void tick() {
+        census.tick();
+        quota.tick();
+        reserve.tick();
+    }
+}

@@ -1,0 +1,102 @@
+package quire.broker.catchup;
+
+import org.jspecify.annotations.Nullable;
+import quire.broker.engine.NodeContext;
+import quire.broker.journal.HostedJournal;
+import quire.model.Ticks;
+import quire.partition.JournalState;
+import quire.protocol.CopyMessage.SomeBatches;
+import quire.protocol.CopyMessage.State;
+import quire.protocol.CopyMessage.WantState;
+
+/**
+ * One round of catching up a replica that the leader's tail no longer reaches: fetch the leader's state, copy the
+ * offsets that this replica lacks, and jump to that state. What the journal gained meanwhile takes a shorter round.
+ */
+public final class CatchUp {
+    private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
+    private final HostedJournal journal;
+    private final NodeContext node;
+    private final RangePuller puller;
+    private final boolean firstRound;
+    private @Nullable JournalState target;
+    private boolean hasBegun;
+    private int ticksUntilAsking;
+    private int fruitlessTicks;
+
+    /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
+    public CatchUp(HostedJournal journal, NodeContext node, boolean firstRound) {
+        this.journal = journal;
+        this.node = node;
+        this.puller = new RangePuller(journal, node);
+        this.firstRound = firstRound;
+    }
+
+    /** False while it waits for its turn. */
+    public boolean hasBegun() {
+        return hasBegun;
+    }
+
+    public void onState(State state) {
+        if (target == null) {
+            target = JournalState.decode(state.encoded());
+            puller.want(target.rangesBeyond(journal.replica().state()), target.position());
+        }
+        proceed();
+    }
+
+    public void onBatches(SomeBatches batches) {
+        int bytes = puller.onBatches(batches);
+        if (bytes >= 0) {
+            fruitlessTicks = 0;
+            if (firstRound) {
+                node.catchUpBudget().spend(bytes);
+            }
+            proceed();
+        }
+    }
+
+    public void tick() {
+        ticksUntilAsking--;
+        puller.tick();
+        // One that gets nowhere must not keep the others from their turn.
+        if (++fruitlessTicks > 2 * PATIENCE_TICKS) {
+            fruitlessTicks = 0;
+            node.catchUpBudget().finish(journal.id());
+            return;
+        }
+        proceed();
+    }
+
+    /** Asks for whatever comes next, the state or more batches, if the node's budget allows. */
+    public void proceed() {
+        boolean throttled = firstRound && !journal.peers().isShortOfCopies();
+        if (throttled
+                && !(node.catchUpBudget().tryStart(journal.id())
+                        && node.catchUpBudget().hasBytes())) {
+            return;
+        }
+        hasBegun = true;
+        if (target == null) {
+            askForState();
+        } else if (journal.peers().isShortOfCopies() || !node.catchUpBudget().isGivingWay()) {
+            puller.pull(() -> node.catchUpBudget().grantReplies(journal.id(), throttled));
+        }
+    }
+
+    private void askForState() {
+        if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
+            ticksUntilAsking = PATIENCE_TICKS;
+            node.send(
+                    journal.row().leader(),
+                    new WantState(journal.id(), journal.row().lossEpoch()));
+        }
+    }
+
+    /** The state to jump to, once all its batches are here. */
+    @Nullable
+    public JournalState result() {
+        return puller.isDone() ? target : null;
+    }
+}

@@ -1,0 +1,84 @@
+package quire.broker.catchup;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import quire.model.Ticks;
+
+/** Shares a node's rate of copying among its replicas that are behind. */
+public final class CatchUpBudget {
+    /** A replica can only finish if it copies faster than its journal grows, so a few at a time beats all at once. */
+    private static final int AT_ONCE = 3;
+
+    /** A journal's writes are pipelined, so a copy that waits out a round trip for each reply can't outrun them. */
+    private static final int MOST_REPLIES = 8;
+
+    /** With this many replies' worth of log unflushed, the commits that wait for this node are feeling the copies. */
+    private static final int BUSY_DISK_REPLIES = 4;
+
+    /** All the delay that a busy disk may add to one spell of catching up. Journals are short of a copy meanwhile. */
+    static final int COURTESY_TICKS = 10 * Ticks.PER_SECOND;
+
+    private final long bytesPerTick;
+    private final int replyBytes;
+    private final Map<Integer, Integer> repliesByJournal = new HashMap<>();
+    private final Set<Integer> copying = new HashSet<>();
+    private long bytes;
+    private int courtesyTicks = COURTESY_TICKS;
+    private boolean givingWay;
+
+    public CatchUpBudget(long bytesPerSecond, int replyBytes) {
+        this.replyBytes = replyBytes;
+        this.bytesPerTick = bytesPerSecond / Ticks.PER_SECOND;
+        this.bytes = bytesPerTick;
+    }
+
+    boolean tryStart(int journal) {
+        if (copying.size() < AT_ONCE) {
+            copying.add(journal);
+        }
+        return copying.contains(journal);
+    }
+
+    /** How many replies a journal's next request may ask for: fewer when many are copying, but one at least. */
+    int grantReplies(int journal, boolean throttled) {
+        repliesByJournal.remove(journal);
+        long left = AT_ONCE * MOST_REPLIES
+                - repliesByJournal.values().stream().mapToInt(Integer::intValue).sum();
+        // Live entries queue behind a burst of copies, so those that take turns share one tick's bytes between them.
+        long share = bytesPerTick / replyBytes / Math.max(1, copying.size());
+        int replies = Math.clamp(throttled ? Math.min(left, share) : left, 1, MOST_REPLIES);
+        repliesByJournal.put(journal, replies);
+        return replies;
+    }
+
+    public void finish(int journal) {
+        repliesByJournal.remove(journal);
+        copying.remove(journal);
+    }
+
+    boolean hasBytes() {
+        return bytes > 0;
+    }
+
+    void spend(int spent) {
+        bytes -= spent;
+    }
+
+    /** Whether copies should wait for the disk, unless a journal can't commit without them. */
+    boolean isGivingWay() {
+        return givingWay;
+    }
+
+    public void tick(long unflushedBytes) {
+        boolean catchingUp = !copying.isEmpty() || !repliesByJournal.isEmpty();
+        givingWay = catchingUp && courtesyTicks > 0 && unflushedBytes > (long) BUSY_DISK_REPLIES * replyBytes;
+        if (givingWay) {
+            courtesyTicks--;
+        } else if (!catchingUp) {
+            courtesyTicks = Math.min(courtesyTicks + 1, COURTESY_TICKS);
+        }
+        bytes = Math.min(bytesPerTick, bytes + bytesPerTick);
+    }
+}

@@ -1,0 +1,70 @@
+package quire.broker.catchup;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.BrokerStatus.Damage;
+import quire.broker.engine.NodeContext;
+import quire.broker.journal.HostedJournal;
+import quire.model.OffsetRange;
+import quire.model.Ticks;
+import quire.protocol.CopyMessage;
+
+/** Mends what the store finds damaged in one replica, by copying it from another, whatever role this one has. */
+public final class ReplicaRepair {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
+    private static final int REPLIES_PER_REQUEST = 1;
+    private static final int HOPEFUL_TICKS = 10 * Ticks.PER_SECOND;
+
+    private final HostedJournal journal;
+    private final RangePuller puller;
+    private final DamageTrimmer writeOff;
+    private long ticksWithoutHelp;
+
+    public ReplicaRepair(HostedJournal journal, NodeContext node) {
+        this.journal = journal;
+        this.puller = new RangePuller(journal, node);
+        this.writeOff = new DamageTrimmer(journal, node);
+    }
+
+    public boolean areUnderWay() {
+        return !puller.isDone();
+    }
+
+    public Damage damage() {
+        if (!areUnderWay()) {
+            return Damage.NONE;
+        }
+        return ticksWithoutHelp < HOPEFUL_TICKS ? Damage.BEING_MENDED : Damage.UNMENDED;
+    }
+
+    public void onDamaged(OffsetRange range) {
+        if (!areUnderWay()) {
+            ticksWithoutHelp = 0;
+            LOG.warn(
+                    "Journal {} has damaged data on this disk. It won't be served, and is being copied from another replica.",
+                    journal.id());
+        }
+        puller.want(List.of(range), journal.replica().committedEnd());
+        puller.pull(() -> REPLIES_PER_REQUEST);
+        writeOff.onDamaged(range);
+    }
+
+    /** Returns whether the batches were for a repair, and helped. */
+    public boolean onBatches(CopyMessage.SomeBatches batches) {
+        boolean helped = puller.onBatches(batches) >= 0;
+        if (helped) {
+            ticksWithoutHelp = 0;
+            puller.pull(() -> REPLIES_PER_REQUEST);
+        }
+        return helped;
+    }
+
+    public void tick() {
+        if (areUnderWay()) {
+            ticksWithoutHelp++;
+            puller.tick();
+            puller.pull(() -> REPLIES_PER_REQUEST);
+        }
+    }
+}

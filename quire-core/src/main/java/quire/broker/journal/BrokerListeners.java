@@ -1,0 +1,39 @@
+package quire.broker.journal;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
+import quire.broker.ServingState;
+import quire.model.Topic;
+
+/** Passes each event on to all of the front end's listeners. */
+public final class BrokerListeners implements Broker.Listener {
+    private final List<Broker.Listener> all = new CopyOnWriteArrayList<>();
+
+    public void add(Broker.Listener listener) {
+        all.add(listener);
+    }
+
+    @Override
+    public void committed(long partitionId) {
+        for (Broker.Listener listener : all) {
+            listener.committed(partitionId);
+        }
+    }
+
+    @Override
+    public void leadershipChanged(int journal) {
+        all.forEach(listener -> listener.leadershipChanged(journal));
+    }
+
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        all.forEach(listener -> listener.topicChanged(before, after));
+    }
+
+    @Override
+    public void servingStateChanged(ServingState standing) {
+        all.forEach(listener -> listener.servingStateChanged(standing));
+    }
+}

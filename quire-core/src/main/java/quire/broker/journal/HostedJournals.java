@@ -1,0 +1,170 @@
+package quire.broker.journal;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.engine.NodeContext;
+import quire.model.Catalog;
+import quire.model.ClusterState;
+import quire.model.Entry;
+import quire.model.JournalRow;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+import quire.model.Tenant;
+import quire.model.Topic;
+import quire.model.Topology;
+import quire.storage.Replica;
+import quire.storage.Store;
+
+/** The replicas on this node, kept in line with the controller's table. */
+public final class HostedJournals implements Store.Listener, ClusterState.Observer {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedJournals.class);
+
+    private final NodeContext node;
+    private final Int2ObjectOpenHashMap<HostedJournal> hosted = new Int2ObjectOpenHashMap<>();
+    /** The store looks for holes as soon as it opens, which is before the node has registered and can mend them. */
+    private final Map<Integer, Set<OffsetRange>> earlyDamage = new HashMap<>();
+
+    public HostedJournals(NodeContext node) {
+        this.node = node;
+    }
+
+    @Nullable
+    public HostedJournal get(int journal) {
+        return hosted.get(journal);
+    }
+
+    public Collection<HostedJournal> all() {
+        return hosted.values();
+    }
+
+    /** Only for a node that is registered, whose table is then newer than its disk. */
+    public void align(Topology topology) {
+        Set<Integer> onDisk = Set.copyOf(node.store().journals());
+        // Such a journal was made in a history whose loss an operator has accepted.
+        node.store().journals().stream()
+                .filter(id -> id >= topology.journals().size())
+                .forEach(this::drop);
+        for (JournalRow row : topology.journals()) {
+            boolean belongsHere = row.replicas().contains(node.self().node());
+            if (onDisk.contains(row.id()) && (!belongsHere || predatesLoss(row))) {
+                drop(row.id());
+            }
+            HostedJournal journal = hosted.get(row.id());
+            if (journal != null) {
+                journal.onMetadata(row);
+            } else if (belongsHere) {
+                journal = new HostedJournal(row, node);
+                hosted.put(row.id(), journal);
+                journal.takeRole();
+                earlyDamage.getOrDefault(row.id(), Set.of()).forEach(journal::onDamaged);
+            }
+        }
+        earlyDamage.clear();
+    }
+
+    /**
+     * After an operator has accepted loss, only the chosen log is true. The others start again from it, and so does an old
+     * copy of any disk that turns up later.
+     */
+    private boolean predatesLoss(JournalRow row) {
+        HostedJournal journal = hosted.get(row.id());
+        if (row.lossEpoch() == 0 || (journal != null && journal.row().lossEpoch() == row.lossEpoch())) {
+            return false;
+        }
+        Replica replica = node.store().replica(row.id());
+        return !row.isChosenAfterLoss(node.self().node()) && replica.epochBefore(replica.end()) < row.lossEpoch();
+    }
+
+    private void drop(int id) {
+        earlyDamage.remove(id);
+        HostedJournal journal = hosted.remove(id);
+        if (journal != null) {
+            journal.leaveRole();
+        }
+        LOG.info("Dropping this node's replica of journal {}", id);
+        node.store().drop(id);
+    }
+
+    public void leaveAll() {
+        hosted.values().forEach(HostedJournal::leaveRole);
+        hosted.clear();
+    }
+
+    @Override
+    public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
+        if (before != null) {
+            reconsiderRetention(before);
+        }
+        node.listeners().topicChanged(before, after);
+    }
+
+    /** A change of the default visits every partition here, once, since any of them may now be due sooner. */
+    @Override
+    public void retentionCapChanged(String tenant) {
+        if (tenant.equals(Tenant.DEFAULTS)) {
+            hosted.values().forEach(journal -> journal.retention().rescheduleAll());
+        } else {
+            node.cluster().catalog().topicsOf(tenant).forEach(this::reconsiderRetention);
+        }
+    }
+
+    private void reconsiderRetention(Topic topic) {
+        for (int index = 0; index < topic.partitionCount(); index++) {
+            HostedJournal journal = hosted.get(topic.journalOf(index));
+            if (journal != null) {
+                journal.retention().reconsider(topic.partitionId(index));
+            }
+        }
+    }
+
+    @Override
+    public void flushed(int id) {
+        HostedJournal journal = hosted.get(id);
+        if (journal != null) {
+            journal.onFlushed();
+        }
+        node.turn().endSoon();
+    }
+
+    @Override
+    public void applied(int id, Entry entry) {
+        HostedJournal journal = hosted.get(id);
+        if (journal != null) {
+            journal.onApplied(entry);
+        }
+        // A replica that was behind may have been sent the deleted topic's batches since the last sweep.
+        if (entry.payload() instanceof Payload.DeletePartitions) {
+            eraseDeletedTopics(true);
+        }
+    }
+
+    public void eraseDeletedTopics(boolean evenIfSeen) {
+        Catalog catalog = node.cluster().catalog();
+        node.store().erase(catalog.deletions(), id -> catalog.isDeleted(Topic.numberOf(id)), evenIfSeen);
+    }
+
+    @Override
+    public void damaged(int id, OffsetRange range) {
+        HostedJournal journal = hosted.get(id);
+        if (journal != null) {
+            journal.onDamaged(range);
+        } else {
+            earlyDamage.computeIfAbsent(id, _ -> new LinkedHashSet<>()).add(range);
+        }
+    }
+
+    @Override
+    public void failed(IOException cause) {
+        node.host()
+                .fail("writing to the disk failed (" + cause.getMessage()
+                        + "); check the disk, then start the node again and it will catch up");
+    }
+}

@@ -1,0 +1,24 @@
+package quire.broker.journal;
+
+import quire.protocol.ReplicationMessage.LogShape;
+import quire.storage.Replica;
+
+/**
+ * Replication takes it for granted that all replicas agree on what is committed. After two bad disks they may not: the
+ * journal can have gone on from an old log while the replica that knew better was away.
+ */
+final class LogDivergence {
+    private LogDivergence() {}
+
+    /** Whether a follower has committed an entry that the leader's log lacks. */
+    static boolean isForked(Replica leader, LogShape follower) {
+        long end = follower.committedEnd();
+        if (end > leader.end()) {
+            return true;
+        }
+        int epoch = end >= leader.committedEnd()
+                ? leader.epochBefore(end)
+                : leader.state().epochBefore(end).orElse(follower.committedEpoch());
+        return epoch != follower.committedEpoch();
+    }
+}

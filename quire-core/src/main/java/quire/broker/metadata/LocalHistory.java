@@ -1,0 +1,69 @@
+package quire.broker.metadata;
+
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.Host;
+import quire.model.Bookmark;
+import quire.model.ClusterState;
+import quire.model.Lineage;
+import quire.model.Topic;
+import quire.protocol.NodeHistory;
+import quire.storage.Replica;
+import quire.storage.Store;
+
+/** What this node can tell the controllers of the cluster's past, in case they have lost some of it. */
+final class LocalHistory {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalHistory.class);
+
+    private final ClusterState cluster;
+    private final Store store;
+    private final Host host;
+    private final long highestTopicNumber;
+    private Bookmark onDisk;
+
+    LocalHistory(ClusterState cluster, Store store, Host host) {
+        this.cluster = cluster;
+        this.store = store;
+        this.host = host;
+        this.onDisk = host.savedBookmark(store.clusterId());
+        this.highestTopicNumber = store.journals().stream()
+                .flatMap(journal -> store.replica(journal).state().partitions().stream())
+                .mapToLong(partition -> Topic.numberOf(partition.id()))
+                .max()
+                .orElse(0);
+    }
+
+    NodeHistory describe() {
+        List<NodeHistory.HeldLog> logs = store.journals().stream()
+                .filter(journal -> store.replica(journal).end() > 0)
+                .map(this::logOf)
+                .toList();
+        return new NodeHistory(onDisk, cluster.bookmark(), logs, highestTopicNumber);
+    }
+
+    private NodeHistory.HeldLog logOf(int journal) {
+        Replica replica = store.replica(journal);
+        return new NodeHistory.HeldLog(journal, replica.epochBefore(replica.end()));
+    }
+
+    /** Called whenever the metadata of a registered node advances, before its journals hear of that. */
+    void advanced() {
+        if (!cluster.includes(onDisk)) {
+            Lineage.Era era = cluster.lineage().era();
+            List<Integer> forked = era.forkedJournals().stream()
+                    .filter(store.journals()::contains)
+                    .toList();
+            LOG.warn(
+                    "This node knew metadata, up to version {}, that the controllers have lost, and an operator has accepted"
+                            + " the loss. It takes theirs, and deletes the messages of topics that they don't know.{}",
+                    onDisk.version(),
+                    forked.isEmpty()
+                            ? ""
+                            : " It copies journals " + forked + " afresh, since they went on without it.");
+            forked.forEach(store::drop);
+        }
+        onDisk = Bookmark.NONE;
+        host.saveBookmark(cluster.clusterId(), cluster.bookmark());
+    }
+}

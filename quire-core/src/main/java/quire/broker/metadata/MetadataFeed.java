@@ -1,0 +1,183 @@
+package quire.broker.metadata;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import quire.broker.engine.NodeContext;
+import quire.model.Bookmark;
+import quire.model.CatalogImage;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.Ticks;
+import quire.protocol.ControlMessage.Backlog;
+import quire.protocol.ControlMessage.FirstPull;
+import quire.protocol.ControlMessage.Hello;
+import quire.protocol.ControlMessage.Knock;
+import quire.protocol.ControlMessage.Offer;
+import quire.protocol.ControlMessage.Outset;
+import quire.protocol.ControlMessage.Pull;
+
+/** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
+public final class MetadataFeed {
+    private static final int HELLO_TICKS = 2;
+    private static final int PULL_PATIENCE_TICKS = Ticks.PER_SECOND;
+
+    private final NodeContext node;
+    private final ClusterState cluster;
+    private final ClusterState.Observer topics;
+    private final Runnable onAdvance;
+    private final Set<Integer> foreignVoters = new HashSet<>();
+    private final CatalogCache cache;
+    private final LocalHistory history;
+    /** What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. */
+    private CatalogImage saved;
+
+    private long tick;
+    private long pullAgainTick;
+    private int pulledFrom;
+    private long offeredVersion;
+
+    public MetadataFeed(NodeContext node, ClusterState.Observer topics, Runnable onAdvance) {
+        this.node = node;
+        this.cluster = node.cluster();
+        this.topics = topics;
+        this.onAdvance = onAdvance;
+        this.cache = new CatalogCache(node);
+        this.history = new LocalHistory(cluster, node.store(), node.host());
+        this.saved = CatalogImage.decode(node.host().savedCatalog());
+    }
+
+    /** An incarnation is random, so metadata that names this one is newer than anything the disk may remember. */
+    public boolean isRegistered() {
+        return cluster.topology().isRegistered(node.self());
+    }
+
+    public void tick() {
+        cache.tick();
+        if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController() && !isPullOverdue())) {
+            return;
+        }
+        Hello hello = hello();
+        node.config().voters().forEach(voter -> node.send(voter, hello));
+        if (isRegistered()) {
+            cluster.topology().journals().stream()
+                    .filter(row -> row.replicas().contains(node.self().node()))
+                    .flatMap(row -> row.replicas().stream())
+                    .distinct()
+                    .forEach(peer -> node.send(peer, new Knock(false)));
+        }
+    }
+
+    private Hello hello() {
+        return new Hello(
+                node.store().clusterId(), node.config().address(), node.config().rack(), history.describe());
+    }
+
+    /** Returns false if the controller belongs to another cluster. One that knows less than this node is told so. */
+    public boolean onPing(int controller, long clusterId, Bookmark theirs) {
+        if (!onOffer(controller, clusterId, theirs.version())) {
+            return false;
+        }
+        if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
+            node.send(controller, hello());
+        }
+        return true;
+    }
+
+    /** A voter that doesn't know this incarnation may be far behind, and all the topics would then come as commits. */
+    public void onOffer(int voter, Offer offer) {
+        onOffer(voter, offer.clusterId(), offer.registered() || cluster.version() > 0 ? offer.version() : 0);
+    }
+
+    /** A voter has metadata up to a version. Returns false if it belongs to another cluster. */
+    private boolean onOffer(int voter, long clusterId, long version) {
+        if (node.store().clusterId() != 0 && node.store().clusterId() != clusterId) {
+            onForeignNode(voter);
+            return false;
+        }
+        // After an unanswered pull, the other voters get the first chance.
+        long dueTick = pullAgainTick + (voter == pulledFrom && isPullOverdue() ? PULL_PATIENCE_TICKS : 0);
+        if (version > cluster.version() && tick >= dueTick) {
+            pulledFrom = voter;
+            offeredVersion = version;
+            pullAgainTick = tick + PULL_PATIENCE_TICKS;
+            node.send(voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.bookmark()));
+        }
+        return true;
+    }
+
+    /** Hearing a controller doesn't mean reaching it. A hello then brings the other voters' offers. */
+    private boolean isPullOverdue() {
+        return cluster.version() < offeredVersion && tick >= pullAgainTick;
+    }
+
+    /** It takes most of the voters to show that this disk is the odd one out. */
+    public void onForeignNode(int id) {
+        List<Integer> voters = node.config().voters();
+        if (!isRegistered()
+                && voters.contains(id)
+                && foreignVoters.add(id)
+                && 2 * foreignVoters.size() > voters.size()) {
+            node.host()
+                    .fail(
+                            "this data directory belongs to another cluster than the controllers given; use the right directory, or an empty one");
+        }
+    }
+
+    public void onCommit(int from, byte[] changeSet) {
+        // Commits are pushed unasked, so one may be from another cluster's controller that knew a node at this address.
+        if (from == node.contact().node() && cluster.version() > 0) {
+            advance(new Backlog(new byte[0], List.of(changeSet)));
+        }
+    }
+
+    public void onOutset(Outset outset) {
+        if (cluster.version() > 0) {
+            return;
+        }
+        pullAgainTick = 0;
+        node.telemetry().metadataBytes +=
+                outset.outline().length + outset.rows().bytes();
+        Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
+        if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
+            saved = CatalogImage.EMPTY;
+            if (outset.rows().isEmpty()) {
+                cache.markSaved();
+            }
+            advanced();
+        }
+    }
+
+    public void onBacklog(Backlog backlog) {
+        pullAgainTick = 0;
+        advance(backlog);
+    }
+
+    private void advance(Backlog backlog) {
+        long version = cluster.version();
+        if (backlog.snapshot().length > 0) {
+            node.telemetry().metadataBytes += backlog.snapshot().length;
+            cluster.advanceTo(backlog.snapshot(), topics);
+        }
+        for (byte[] changeSet : backlog.changeSets()) {
+            node.telemetry().metadataBytes += changeSet.length;
+            if (cluster.apply(ChangeSet.decode(changeSet), topics)) {
+                node.telemetry().metadataCommits++;
+            }
+        }
+        if (cluster.version() != version) {
+            advanced();
+        }
+    }
+
+    private void advanced() {
+        if (node.store().clusterId() == 0) {
+            node.store().joinCluster(cluster.clusterId());
+        }
+        if (isRegistered()) {
+            history.advanced();
+        }
+        onAdvance.run();
+    }
+}

@@ -1,0 +1,84 @@
+package quire.broker.metadata;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.Member;
+import quire.model.Ticks;
+import quire.protocol.ControlMessage;
+
+/** Keeps what the controllers have said against this process, and against others with its id, for the operator to see. */
+public final class RegistrationNotices {
+    private static final Logger LOG = LoggerFactory.getLogger(RegistrationNotices.class);
+
+    private final Member self;
+    private final Consumer<String> stop;
+    private final Notice rejection = new Notice(2 * Ticks.PER_SECOND);
+    private final Notice duplicate = new Notice(30 * Ticks.PER_SECOND);
+
+    /** Logged once, and shown until it hasn't been repeated for a while. */
+    private static final class Notice {
+        private final int lifeTicks;
+        private String text = "";
+        private int ticksLeft;
+
+        Notice(int lifeTicks) {
+            this.lifeTicks = lifeTicks;
+        }
+
+        /** Returns whether it is news. */
+        boolean post(String newText) {
+            boolean isNews = ticksLeft == 0 || !newText.equals(text);
+            text = newText;
+            ticksLeft = lifeTicks;
+            return isNews;
+        }
+
+        void tick() {
+            ticksLeft = Math.max(0, ticksLeft - 1);
+        }
+
+        List<String> shown() {
+            return ticksLeft > 0 ? List.of(text) : List.of();
+        }
+    }
+
+    public RegistrationNotices(Member self, Consumer<String> stop) {
+        this.self = self;
+        this.stop = stop;
+    }
+
+    public void onRejection(ControlMessage.Rejection message) {
+        if (!message.of().equals(self)) {
+            return;
+        }
+        if (message.fatal()) {
+            stop.accept(message.reason());
+        } else if (rejection.post(message.reason())) {
+            LOG.warn("This node waits, because {}", message.reason());
+        }
+    }
+
+    public void onDuplicate(ControlMessage.IdClaimed claim) {
+        if (duplicate.post("has a duplicate: a second process with its id, at " + claim.address() + ", was refused")) {
+            LOG.warn(
+                    "A second process with this node's id, {}, has started at {}, and is refused",
+                    self.node(),
+                    claim.address());
+        }
+    }
+
+    public void tick() {
+        rejection.tick();
+        duplicate.tick();
+    }
+
+    public List<String> rejections() {
+        return rejection.shown();
+    }
+
+    public List<String> duplicates() {
+        return duplicate.shown();
+    }
+}

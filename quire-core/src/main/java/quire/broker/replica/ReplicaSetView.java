@@ -1,0 +1,42 @@
+package quire.broker.replica;
+
+import java.util.Comparator;
+import java.util.List;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/** What the metadata says just now of a journal's other replicas, as one of them needs to know it. */
+public record ReplicaSetView(Member self, JournalRow row, Topology topology) {
+    public boolean isShortOfCopies() {
+        return inSync().size() < JournalRow.MIN_COPIES;
+    }
+
+    /** Whether another member could lead, and would keep the journal. */
+    public boolean hasSuccessor() {
+        return inSync().stream().anyMatch(id -> id != self.node() && topology.takesWork(id));
+    }
+
+    /** Whether this node still has a part in the journal, which the others can take over. */
+    public boolean canRelieveSelf() {
+        return row.isLedBy(self)
+                ? hasSuccessor()
+                : row.inSync().contains(self)
+                        && inSync().stream().filter(topology::takesWork).count() >= JournalRow.MIN_COPIES;
+    }
+
+    /** The running ones, best first: an in-sync follower has nearly everything, and a third of the leader's traffic. */
+    public List<Integer> copySources() {
+        List<Integer> inSync = inSync();
+        return row.replicas().stream()
+                .filter(id -> id != self.node() && topology.node(id) instanceof NodeInfo info && info.isRunning())
+                .sorted(Comparator.comparing((Integer id) -> !inSync.contains(id))
+                        .thenComparing(id -> id == row.leader()))
+                .toList();
+    }
+
+    private List<Integer> inSync() {
+        return topology.inSyncNodes(row);
+    }
+}

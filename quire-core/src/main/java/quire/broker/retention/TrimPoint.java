@@ -1,0 +1,37 @@
+package quire.broker.retention;
+
+import java.io.IOException;
+import quire.model.Payload;
+import quire.storage.BatchInfo;
+import quire.storage.Replica;
+
+/**
+ * Where a partition should start, before the index has been asked for the exact batch.
+ *
+ * @param offset keep nothing before this offset,
+ * @param timeMillis nor any batch older than this,
+ * @param bytesBefore nor any batch that ends within this many bytes of the partition's beginning
+ * @param everything the trim to make if no batch is to be kept
+ */
+public record TrimPoint(long offset, long timeMillis, long bytesBefore, Payload.Trim everything) {
+    /** Blocks on the disk. */
+    public Payload.Trim locate(Replica replica) throws IOException {
+        BatchInfo first = offset >= everything.startOffset()
+                ? null
+                : replica.firstBatchAfter(everything.partitionId(), offset, timeMillis, bytesBefore);
+        // Finding no batch to keep is not the same as finding no partition.
+        if (replica.state().partition(everything.partitionId()) == null) {
+            return new Payload.Trim(everything.partitionId(), 0, 0, 0, 0);
+        }
+        if (first == null || first.baseOffset() >= everything.startOffset()) {
+            return everything;
+        }
+        return new Payload.Trim(
+                everything.partitionId(),
+                Math.max(offset, first.baseOffset()),
+                first.bytesBefore(),
+                first.timeMillis(),
+                first.epoch(),
+                bytesBefore > 0 ? everything.bytesBefore() : 0);
+    }
+}

@@ -1,0 +1,53 @@
+package quire.broker.status;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus;
+import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.broker.BrokerStatus.Role;
+import quire.broker.ServingState;
+import quire.model.NodeInfo;
+
+/** Says in words why a node isn't in sync on all its journals, or hasn't finished starting. */
+public final class Readiness {
+    private static final int JOURNALS_NAMED = 5;
+
+    private Readiness() {}
+
+    public static List<String> reasonsAgainst(
+            ServingState standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean isComingBack) {
+        List<String> reasons = new ArrayList<>();
+        switch (standing) {
+            case STARTING -> reasons.add("waiting for the controller to register this node");
+            case ADRIFT -> reasons.add("hears no active controller");
+            case ISOLATED -> reasons.add("hears no other node");
+            case SERVING -> {
+                if (own != null && !own.isOnDuty()) {
+                    reasons.add(
+                            own.liveness() == NodeInfo.Liveness.LIVE
+                                    ? "in maintenance"
+                                    : own.isRunning() ? "stopping" : "the controller takes this node to be down");
+                }
+            }
+        }
+        List<ReplicaStatus> behind = replicas.stream()
+                .filter(replica -> replica.role() != Role.LEADER && replica.role() != Role.FOLLOWER)
+                .toList();
+        for (ReplicaStatus replica : behind.subList(0, Math.min(JOURNALS_NAMED, behind.size()))) {
+            reasons.add("journal " + replica.journal()
+                    + (replica.waitingFor().isEmpty() ? " is catching up" : " waits for " + replica.waitingFor()));
+        }
+        if (behind.size() > JOURNALS_NAMED) {
+            reasons.add("and " + (behind.size() - JOURNALS_NAMED) + " more journals are not in sync");
+        }
+        // Damage that nobody can mend would keep all of a journal's nodes unready for good.
+        if (replicas.stream().anyMatch(replica -> replica.damage() == BrokerStatus.Damage.BEING_MENDED)) {
+            reasons.add("mending damaged data from other replicas");
+        }
+        if (isComingBack && reasons.isEmpty()) {
+            reasons.add("in sync, and taking back its journals");
+        }
+        return reasons;
+    }
+}

@@ -1,0 +1,45 @@
+package quire.broker.catchup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class CatchUpBudgetTest {
+    private static final int MIB = 1 << 20;
+
+    private final CatchUpBudget budget = new CatchUpBudget(100 * MIB, MIB);
+
+    @Test
+    void journalsThatCopyTogetherAskForOneTicksBytesBetweenThem() {
+        budget.tryStart(1);
+        assertThat(budget.grantReplies(1, true)).isEqualTo(8);
+
+        budget.tryStart(2);
+        budget.tryStart(3);
+        assertThat(IntStream.of(1, 2, 3).map(journal -> budget.grantReplies(journal, true)))
+                .containsExactly(3, 3, 3);
+    }
+
+    @Test
+    void copiesGiveWayToABusyDiskButNotForEver() {
+        budget.tryStart(1);
+        assertThat(ticksGivenAway(10, MIB)).isZero();
+        assertThat(ticksGivenAway(3 * CatchUpBudget.COURTESY_TICKS, 20 * MIB)).isEqualTo(CatchUpBudget.COURTESY_TICKS);
+
+        budget.finish(1);
+        assertThat(ticksGivenAway(30, 20 * MIB)).isZero();
+
+        budget.tryStart(2);
+        assertThat(ticksGivenAway(CatchUpBudget.COURTESY_TICKS, 20 * MIB)).isEqualTo(30);
+    }
+
+    private int ticksGivenAway(int ticks, long unflushedBytes) {
+        int given = 0;
+        for (int i = 0; i < ticks; i++) {
+            budget.tick(unflushedBytes);
+            given += budget.isGivingWay() ? 1 : 0;
+        }
+        return given;
+    }
+}

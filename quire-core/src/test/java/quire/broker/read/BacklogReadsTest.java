@@ -1,0 +1,82 @@
+package quire.broker.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quire.model.CommittedBatch;
+import quire.model.Ticks;
+
+/** A node whose producers are always slower than when it was calm, so that its readers get the least time there is. */
+class BacklogReadsTest {
+    private static final int MIB = 1 << 20;
+    private static final long MILLI = 1_000_000;
+    private static final byte[] BATCH = new byte[MIB];
+
+    private final Queue<Runnable> readers = new ArrayDeque<>();
+    private long now;
+    private final BacklogReads reads = new BacklogReads(readers::add, () -> now);
+    /** Every batch is one message of 1 MiB, and the hot partition is the only one that grows. */
+    private long hotEnd = 100;
+
+    private final class Consumer {
+        private final long partitionId;
+        private long offset;
+
+        Consumer(long partitionId, long offset) {
+            this.partitionId = partitionId;
+            this.offset = offset;
+            fetch();
+        }
+
+        private long end() {
+            return partitionId == 0 ? hotEnd : 1000;
+        }
+
+        private void fetch() {
+            var place = new BacklogReads.Consumer(partitionId, offset, () -> end() * MIB);
+            reads.fetch("tenant-" + partitionId, MIB, place, () -> {
+                        now += 2 * MILLI;
+                        ByteBuffer.wrap(BATCH).putLong(0, offset);
+                        return List.of(new CommittedBatch(partitionId, 0, offset * MIB, BATCH));
+                    })
+                    .thenRun(() -> {
+                        if (++offset < end()) {
+                            fetch();
+                        }
+                    });
+        }
+    }
+
+    private void runFor(int seconds) {
+        for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
+            hotEnd += 5;
+            for (long end = now + Ticks.MILLIS * MILLI; now < end; now += MILLI / 10) {
+                reads.acknowledged(now / 100);
+                if (!readers.isEmpty()) {
+                    readers.remove().run();
+                }
+            }
+            reads.tick();
+        }
+    }
+
+    @Test
+    void consumersOfAHotPartitionGainOnItsProducerWhileACrowdWaits() {
+        List<Consumer> crowd = Stream.iterate(1, id -> id + 1)
+                .limit(200)
+                .map(id -> new Consumer(id, 0))
+                .toList();
+        List<Consumer> pursuers = List.of(new Consumer(0, 0), new Consumer(0, 10), new Consumer(0, 20));
+
+        runFor(1);
+
+        assertThat(hotEnd).isEqualTo(150);
+        assertThat(pursuers).allMatch(consumer -> hotEnd - consumer.offset < 70);
+        assertThat(crowd.stream().mapToLong(consumer -> consumer.offset).sum()).isBetween(10L, 70L);
+    }
+}
