@@ -7,6 +7,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +51,39 @@ class LayeringTest {
         mayUseOnly("controller", "model", "protocol");
         mayUseOnly("storage", "model", "partition");
         mayUseOnly("broker", "model", "protocol", "partition", "replication", "controller", "storage");
+    }
+
+    @Test
+    void theControllersPartsFormNoCycle() {
+        SlicesRuleDefinition.slices()
+                .matching("quire.controller.(*)..")
+                .should()
+                .beFreeOfCycles()
+                .check(QUIRE);
+    }
+
+    @Test
+    void theControllersPartsDoNotCallBackIntoIt() {
+        noClasses()
+                .that()
+                .resideInAPackage("quire.controller.*..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("quire.controller")
+                .check(QUIRE);
+    }
+
+    @Test
+    void onlyTheActiveControllerKnowsWhichBalancingPolicyRuns() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("quire.controller.balance..")
+                .and()
+                .doNotHaveSimpleName("ActiveController")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("quire.controller.balance..")
+                .check(QUIRE);
     }
 
     @Test

@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 import quire.node.Settings;
 
 /**

@@ -3,6 +3,22 @@ package quire.controller;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import quire.controller.admin.AdminCommandExecutor;
+import quire.controller.admin.AdminQueue;
+import quire.controller.admin.TopicNameGuard;
+import quire.controller.balance.LoadBalancer;
+import quire.controller.commit.PendingCommit;
+import quire.controller.commit.Quorum;
+import quire.controller.election.JournalRequestQueue;
+import quire.controller.election.LeaderElector;
+import quire.controller.history.HistoryGuard;
+import quire.controller.history.IdFloors;
+import quire.controller.history.NodeHello;
+import quire.controller.membership.DuplicateIdDetector;
+import quire.controller.membership.FailureDetector;
+import quire.controller.membership.NodeRegistrar;
+import quire.controller.placement.BalancingPolicy;
+import quire.controller.placement.ReassignmentPlanner;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -37,13 +53,14 @@ final class ActiveController {
     private final Network network;
     private final Executor thread;
     private final FailureDetector detector;
-    private final Elections elections;
-    private final Balancing balancing;
+    private final LeaderElector elector;
+    private final BalancingPolicy policy;
+    private final ReassignmentPlanner planner;
     private final HistoryGuard history;
-    private final Registrations registrations;
-    private final JournalRequests journalRequests = new JournalRequests();
+    private final NodeRegistrar registrar;
+    private final JournalRequestQueue journalRequests = new JournalRequestQueue();
     private final AdminQueue adminRequests;
-    private final NameReuse nameReuse;
+    private final TopicNameGuard topicNames;
     private long tick;
     private boolean balanceDue;
     private boolean decisionDue = true;
@@ -60,7 +77,7 @@ final class ActiveController {
             Network network,
             Executor thread,
             IdFloors floors,
-            DuplicateIds duplicates) {
+            DuplicateIdDetector duplicates) {
         this.config = config;
         this.term = term;
         this.clusterId = clusterId;
@@ -68,13 +85,14 @@ final class ActiveController {
         this.quorum = quorum;
         this.network = network;
         this.thread = thread;
-        this.detector = new FailureDetector(config);
-        this.balancing = new Balancing(detector);
-        this.elections = new Elections(detector, balancing);
-        this.nameReuse = new NameReuse(state);
+        this.detector = new FailureDetector(config.silenceMillis(), config.graceMillis());
+        this.policy = new LoadBalancer(detector);
+        this.planner = new ReassignmentPlanner(detector, policy);
+        this.elector = new LeaderElector(detector, policy);
+        this.topicNames = new TopicNameGuard(state);
         this.adminRequests = new AdminQueue(state.catalog().tenants());
         this.history = new HistoryGuard(state, floors, term);
-        this.registrations = new Registrations(clusterId, history, detector, duplicates, network);
+        this.registrar = new NodeRegistrar(clusterId, history, detector, duplicates, network);
     }
 
     /** The silence that led to this election needn't be waited out a second time. */
@@ -94,15 +112,15 @@ final class ActiveController {
     }
 
     void onHello(NodeHello hello) {
-        if (registrations.hear(hello) && !state.topology().isRegistered(hello.member())) {
-            registrations.add(hello);
+        if (registrar.hear(hello) && !state.topology().isRegistered(hello.member())) {
+            registrar.add(hello);
             decideSoon();
         }
     }
 
     /** For a hello from before this term. Its sender may be gone, but what it knew still counts. */
     void recall(NodeHello hello) {
-        registrations.hear(hello);
+        registrar.hear(hello);
     }
 
     void receive(Member from, ControlMessage.ToController message) {
@@ -113,8 +131,8 @@ final class ActiveController {
         switch (message) {
             case Pong pong -> {
                 detector.answered(node, pong.stopping());
-                balancing.report(node.id(), pong.report());
-                nameReuse.nodeHas(node.id(), pong.version());
+                planner.report(node.id(), pong.report());
+                topicNames.nodeHas(node.id(), pong.version());
 
                 if (pong.stopping() && node.liveness() == NodeInfo.Liveness.LIVE) {
                     decideSoon();
@@ -149,7 +167,7 @@ final class ActiveController {
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
-                network.send(node, new Ping(clusterId, term, state.bookmark(), balancing.relief(node)));
+                network.send(node, new Ping(clusterId, term, state.bookmark(), policy.relief(node)));
             }
         }
         tick++;
@@ -159,7 +177,7 @@ final class ActiveController {
     }
 
     void committed(byte[] changeSet, List<Change> changes) {
-        nameReuse.committed(changes);
+        topicNames.committed(changes);
         lastCommitted = changeSet;
         Commit commit = new Commit(changeSet);
         state.topology().nodes().values().stream()
@@ -180,14 +198,14 @@ final class ActiveController {
             return;
         }
         decisionDue = false;
-        Draft draft = new Draft(state.topology());
+        PendingCommit pending = new PendingCommit(state.topology());
         if (state.clusterId() == 0) {
-            draft.add(new Change.Founded(clusterId));
+            pending.add(new Change.Founded(clusterId));
         }
         if (history.isEraDue()) {
-            history.beginEra(draft);
+            history.beginEra(pending);
 
-            commit(draft.changes(), List.of());
+            commit(pending.changes(), List.of());
             return;
         }
         List<NodeHello> objections = history.objections();
@@ -197,26 +215,26 @@ final class ActiveController {
             }
             return;
         }
-        decideLiveness(draft);
+        decideLiveness(pending);
         // A follower that has asked to join may be needed if a node has just been lost.
-        if (journalRequests.isDue() || !draft.changes().isEmpty()) {
-            journalRequests.takeAll().forEach(asked -> elections.handle(asked.member(), asked.request(), draft));
+        if (journalRequests.isDue() || !pending.changes().isEmpty()) {
+            journalRequests.takeAll().forEach(asked -> elector.handle(asked.member(), asked.request(), pending));
         }
-        elections.fillVacancies(draft);
+        elector.fillVacancies(pending);
         if (balanceDue) {
             balanceDue = false;
-            balance(draft);
+            balance(pending);
         }
         if (history.hasBegunTenure()) {
-            List<AdminQueue.Answer> replies = administer(draft);
-            draft.journals().stream()
+            List<AdminQueue.Answer> replies = administer(pending);
+            pending.journals().stream()
                     .skip(state.topology().journals().size())
-                    .forEach(row -> draft.put(row.bornIn(state.lineage().era().number())));
-            commit(draft.changes(), replies);
-        } else if (!draft.changes().isEmpty() || !adminRequests.isEmpty()) {
-            draft.add(history.beginTenure());
+                    .forEach(row -> pending.put(row.bornIn(state.lineage().era().number())));
+            commit(pending.changes(), replies);
+        } else if (!pending.changes().isEmpty() || !adminRequests.isEmpty()) {
+            pending.add(history.beginTenure());
             decisionDue = !adminRequests.isEmpty();
-            commit(draft.changes(), List.of());
+            commit(pending.changes(), List.of());
         }
     }
 
@@ -227,35 +245,36 @@ final class ActiveController {
                 .whenCompleteAsync((_, _) -> busy = false, thread);
     }
 
-    private void decideLiveness(Draft draft) {
-        registrations.decide(draft);
-        for (NodeInfo node : detector.verdicts(draft.nodes())) {
+    private void decideLiveness(PendingCommit pending) {
+        registrar.decide(pending);
+        for (NodeInfo node : detector.verdicts(pending.nodes())) {
             if (node.liveness() == NodeInfo.Liveness.LIVE) {
                 detector.putOnProbation(node.id());
             }
-            draft.put(node);
+            pending.put(node);
         }
     }
 
-    private void balance(Draft draft) {
+    private void balance(PendingCommit pending) {
         // The stopping node may be this one, and a leader that yields holds its writes until a controller answers.
-        if (draft.nodes().stream().anyMatch(node -> node.liveness() == NodeInfo.Liveness.STOPPING)) {
+        if (pending.nodes().stream().anyMatch(node -> node.liveness() == NodeInfo.Liveness.STOPPING)) {
             return;
         }
-        List<Yield> yields = balancing.plan(draft);
+        List<Yield> yields = planner.plan(pending);
         journalRequests.expect(yields);
         for (Yield request : yields) {
-            network.send(draft.topology().journal(request.journal()).leader(), request);
+            network.send(pending.topology().journal(request.journal()).leader(), request);
         }
     }
 
-    private List<AdminQueue.Answer> administer(Draft draft) {
+    private List<AdminQueue.Answer> administer(PendingCommit pending) {
         if (adminRequests.isEmpty()) {
             return List.of();
         }
-        Administration administration = new Administration(state, draft, elections, config, nameReuse);
-        boolean isUrgent = draft.movesLeadership();
-        List<AdminQueue.Answer> answers = adminRequests.serve(administration, state.receipts(), draft, isUrgent);
+        AdminCommandExecutor executor = new AdminCommandExecutor(
+                state, pending, journal -> elector.acceptLoss(journal, pending), config::journalsWanted, topicNames);
+        boolean isUrgent = pending.movesLeadership();
+        List<AdminQueue.Answer> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
         // Requests that can only wait are looked at again at each tick.
         decisionDue = !adminRequests.isEmpty() && (isUrgent || !answers.isEmpty());
         return answers;

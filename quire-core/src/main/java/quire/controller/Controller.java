@@ -8,6 +8,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.controller.commit.Quorum;
+import quire.controller.history.IdFloors;
+import quire.controller.history.NodeHello;
+import quire.controller.membership.DuplicateIdDetector;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
@@ -36,7 +40,7 @@ public final class Controller implements Quorum.Listener {
     private final Network network;
     private final Executor thread;
     private final IdFloors floors;
-    private final DuplicateIds duplicates;
+    private final DuplicateIdDetector duplicates;
 
     /** Since a little while ago, so that a controller's first decision already takes account of what the nodes know. */
     private final Map<Integer, NodeHello> recentHellos = new TreeMap<>();
@@ -62,7 +66,7 @@ public final class Controller implements Quorum.Listener {
         this.network = network;
         this.thread = thread;
         this.floors = floors;
-        this.duplicates = new DuplicateIds(network);
+        this.duplicates = new DuplicateIdDetector(network);
     }
 
     public void receive(Member from, ControlMessage.ToController message) {

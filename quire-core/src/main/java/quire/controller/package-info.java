@@ -1,15 +1,21 @@
 /**
  * Decides which nodes are alive, who leads each journal, and where partitions and replicas live.
  *
- * <p>Depends only on {@code quire.model}. Opens no file or socket, reads no clock and starts no thread; consensus is
- * behind {@link quire.controller.Quorum}. At failover it touches journals' rows only, never the catalog.
+ * <p>Depends only on {@code quire.model} and {@code quire.protocol}. Opens no file or socket, reads no clock and starts no
+ * thread; consensus is behind {@link quire.controller.commit.Quorum}. At failover it touches journals' rows only,
+ * never the catalog.
  *
- * <p>Start at {@code ActiveController}, which lets each of these add to the {@code Draft} of the next commit.
+ * <p>Start at {@code ActiveController}, which lets each sub-package add to the {@code PendingCommit}. Everything runs on
+ * the controller's one thread. A sub-package uses only those listed above it, and is given no controller to call back.
  *
  * <pre>
- * by need      FailureDetector, Elections, Recovery
- * by choice    Balancing: Homecoming, LeaderBalancer, ReplicaBalancer, ReplicaMover
- * on request   AdminQueue, Administration, CatalogEditor, TenantEditor
+ * commit       the next commit, and the quorum that makes it durable
+ * history      metadata that has gone back
+ * membership   registration and failure detection
+ * election     leaders and in-sync sets
+ * placement    new partitions and replicas, repair, preferred leaders
+ * balance      moves that even out load
+ * admin        topics, tenants and operators' commands
  * </pre>
  */
 package quire.controller;

@@ -14,6 +14,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import quire.controller.balance.LoadBalancer;
+import quire.controller.commit.PendingCommit;
+import quire.controller.election.LeaderElector;
+import quire.controller.membership.FailureDetector;
+import quire.controller.placement.BalancingPolicy;
+import quire.controller.placement.ReassignmentPlanner;
+import quire.controller.placement.ReplicaPlacer;
 import quire.model.Address;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -64,9 +71,10 @@ final class ModelCluster {
     private final double[] shares = new double[JOURNALS];
     private final Map<Integer, Double> bytesCopied = new HashMap<>();
     private final Map<Integer, Integer> reliefs = new HashMap<>();
-    private final FailureDetector detector = new FailureDetector(new ControllerConfig(0, 1500, 600_000));
-    private final Draft draft = new Draft(new Topology(new TreeMap<>(), List.of()));
-    private Balancing balancing = new Balancing(detector);
+    private final FailureDetector detector = new FailureDetector(1500, 600_000);
+    private final PendingCommit pending = new PendingCommit(new Topology(new TreeMap<>(), List.of()));
+    private BalancingPolicy policy = new LoadBalancer(detector);
+    private ReassignmentPlanner planner = new ReassignmentPlanner(detector, policy);
 
     ModelCluster(int nodes, double zipf, long seed) {
         this(nodes, 3, zipf, seed);
@@ -87,9 +95,9 @@ final class ModelCluster {
     /** On the nodes that are running. */
     void addJournals(double zipf) {
         List<NodeInfo> running =
-                draft.nodes().stream().filter(NodeInfo::isRunning).toList();
-        Placement placement = new Placement(draft.topology());
-        IntStream.range(0, JOURNALS).forEach(id -> draft.put(placement.newJournal(id, running)));
+                pending.nodes().stream().filter(NodeInfo::isRunning).toList();
+        ReplicaPlacer placer = new ReplicaPlacer(pending.topology());
+        IntStream.range(0, JOURNALS).forEach(id -> pending.put(placer.newJournal(id, running)));
         double sum = IntStream.rangeClosed(1, HOT_PARTITIONS)
                 .mapToDouble(rank -> Math.pow(rank, -zipf))
                 .sum();
@@ -101,8 +109,8 @@ final class ModelCluster {
 
     void addNodes(int count) {
         for (int i = 0; i < count; i++) {
-            int id = draft.nodes().size();
-            draft.put(new NodeInfo(
+            int id = pending.nodes().size();
+            pending.put(new NodeInfo(
                     new Member(id, 1, 1),
                     new Address("node" + id, 9092),
                     "rack" + id % racks,
@@ -112,16 +120,17 @@ final class ModelCluster {
     }
 
     void stop(int id) {
-        draft.put(node(id).with(Liveness.FENCED));
+        pending.put(node(id).with(Liveness.FENCED));
     }
 
     void start(int id) {
-        draft.put(node(id).with(Liveness.LIVE));
+        pending.put(node(id).with(Liveness.LIVE));
         detector.putOnProbation(id);
     }
 
     void replaceController() {
-        balancing = new Balancing(detector);
+        policy = new LoadBalancer(detector);
+        planner = new ReassignmentPlanner(detector, policy);
     }
 
     void forgetMoves() {
@@ -133,24 +142,25 @@ final class ModelCluster {
         for (int second = 0; second < seconds; second++) {
             IntStream.range(0, Ticks.PER_SECOND).forEach(_ -> detector.tick());
             report();
-            new Elections(detector, balancing).fillVacancies(draft);
+            new LeaderElector(detector, policy).fillVacancies(pending);
             journals().forEach(this::replicate);
-            for (Yield request : balancing.plan(draft)) {
+            for (Yield request : planner.plan(pending)) {
                 handovers.add(request);
-                draft.put(draft.topology().journal(request.journal()).withLeader(request.successor()));
+                pending.put(pending.topology().journal(request.journal()).withLeader(request.successor()));
             }
         }
     }
 
     private void report() {
-        double[] delays = IntStream.range(0, draft.nodes().size())
+        double[] delays = IntStream.range(0, pending.nodes().size())
                 .mapToDouble(this::delayMicros)
                 .toArray();
-        for (NodeInfo node : draft.nodes().stream().filter(NodeInfo::isRunning).toList()) {
+        for (NodeInfo node :
+                pending.nodes().stream().filter(NodeInfo::isRunning).toList()) {
             List<Load> loads = new ArrayList<>();
             List<Delay> races = new ArrayList<>();
             Commits commits = new Commits(0, 0);
-            for (JournalRow row : draft.topology().journals()) {
+            for (JournalRow row : pending.topology().journals()) {
                 if (row.leader() == node.id()) {
                     loads.add(new Load(row.id(), (long) (traffic * shares[row.id()] * noise()), retainedBytes(row)));
                     race(row, delays, races);
@@ -158,10 +168,10 @@ final class ModelCluster {
                 }
             }
             detector.answered(node, false);
-            balancing.report(
+            planner.report(
                     node.id(),
                     new NodeReport(loads, races, commits, reliefs.getOrDefault(node.id(), 0), true, List.of()));
-            reliefs.put(node.id(), balancing.relief(node.id()));
+            reliefs.put(node.id(), policy.relief(node.id()));
         }
     }
 
@@ -216,7 +226,7 @@ final class ModelCluster {
                 .map(NodeInfo::member)
                 .toList();
         if (!members.equals(row.inSync())) {
-            draft.put(row.withInSync(members));
+            pending.put(row.withInSync(members));
         }
     }
 
@@ -253,11 +263,11 @@ final class ModelCluster {
     }
 
     NodeInfo node(int id) {
-        return Objects.requireNonNull(draft.topology().node(id));
+        return Objects.requireNonNull(pending.topology().node(id));
     }
 
     List<JournalRow> journals() {
-        return draft.journals();
+        return pending.journals();
     }
 
     List<Integer> leaders() {
@@ -271,19 +281,19 @@ final class ModelCluster {
     /** The traffic that a node leads, as a multiple of the mean. */
     double led(int node) {
         double share = 0;
-        for (JournalRow row : draft.topology().journals()) {
+        for (JournalRow row : pending.topology().journals()) {
             share += row.leader() == node ? shares[row.id()] : 0;
         }
-        return share * draft.topology().nodes().size();
+        return share * pending.topology().nodes().size();
     }
 
     /** The traffic that it holds replicas of, as a multiple of the mean. */
     double held(int node) {
         double share = 0;
-        for (JournalRow row : draft.topology().journals()) {
+        for (JournalRow row : pending.topology().journals()) {
             share += row.replicas().contains(node) ? shares[row.id()] : 0;
         }
-        return share * draft.topology().nodes().size() / JournalRow.COPIES;
+        return share * pending.topology().nodes().size() / JournalRow.COPIES;
     }
 
     double replicas(int node) {
@@ -293,11 +303,11 @@ final class ModelCluster {
 
     /** What a node would lead with the hottest journal alone, which no balancing can improve on. */
     double hottest() {
-        return draft.nodes().size() * Arrays.stream(shares).max().orElseThrow();
+        return pending.nodes().size() * Arrays.stream(shares).max().orElseThrow();
     }
 
     DoubleSummaryStatistics overNodes(IntToDoubleFunction measure) {
-        return draft.nodes().stream()
+        return pending.nodes().stream()
                 .mapToInt(NodeInfo::id)
                 .mapToDouble(measure)
                 .summaryStatistics();

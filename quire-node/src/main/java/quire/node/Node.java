@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
 import quire.broker.engine.Engine;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 import quire.groups.Groups;
 import quire.groups.limits.GroupStats;
 import quire.http.HttpServer;

@@ -9,7 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.IdFloors;
+import quire.controller.history.IdFloors;
 
 /**
  * Applies the gate's and the founding's rules to one start of a voter, and saves what they decide before it takes effect.

@@ -1,7 +1,7 @@
 package quire.quorum;
 
 import java.util.Map;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 
 /**
  * @param mayVote whether this voter has caught up since it started

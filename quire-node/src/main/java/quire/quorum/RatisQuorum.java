@@ -11,7 +11,7 @@ import org.apache.ratis.util.Timestamp;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 
 /**
  * One voter of the controller quorum. Its thread starts one {@link VoterRun} after another: when the disk fails one, the

@@ -2,7 +2,7 @@ package quire.quorum;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 
 /** Calls the listener one call at a time, in an order that makes sense, across restarts of Ratis. */
 final class SerialListener {

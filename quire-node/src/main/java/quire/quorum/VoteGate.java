@@ -2,7 +2,7 @@ package quire.quorum;
 
 import java.util.Comparator;
 import java.util.stream.Stream;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 
 /**
  * What a voter may do, given that its disk may have forgotten votes that it cast and entries that it acknowledged.

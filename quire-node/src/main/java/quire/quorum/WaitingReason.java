@@ -3,7 +3,7 @@ package quire.quorum;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 
 /** Tells the operator why a voter may not vote yet, and what would help. */
 final class WaitingReason {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
-import quire.controller.Quorum;
+import quire.controller.commit.Quorum;
 
 /** A state machine that remembers the name of every command. What follows a space in a command is padding. */
 final class Ledger implements Quorum.Listener {

@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quire.broker.engine.NodeContext;
 import quire.broker.metadata.AdminCallQueue.Exchange;
-import quire.controller.AdminCallers;
+import quire.controller.admin.AdminCallers;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;

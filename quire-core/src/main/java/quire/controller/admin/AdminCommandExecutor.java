@@ -1,0 +1,112 @@
+package quire.controller.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
+import quire.controller.commit.PendingCommit;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Change;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.MalformedException;
+import quire.model.NodeInfo;
+import quire.model.TenantCommand;
+
+/** Carries out admin commands for one commit. */
+public final class AdminCommandExecutor {
+    private final PendingCommit pending;
+    private final IntFunction<AdminResult> acceptLoss;
+    private final CatalogEditor catalog;
+    private final TenantEditor tenants;
+    private final TopicNameGuard topicNames;
+    private long nextProducerId;
+
+    /** @param bytes what they cost, in bytes of metadata or their equal */
+    record Done(List<AdminResult> results, long bytes) {}
+
+    /**
+     * @param acceptLoss elects a leader for the journal of that id from whatever logs are left
+     * @param journalsWanted how many journals a cluster of so many nodes should have
+     */
+    public AdminCommandExecutor(
+            ClusterState state,
+            PendingCommit pending,
+            IntFunction<AdminResult> acceptLoss,
+            IntUnaryOperator journalsWanted,
+            TopicNameGuard topicNames) {
+        this.topicNames = topicNames;
+        this.pending = pending;
+        this.acceptLoss = acceptLoss;
+        this.catalog = new CatalogEditor(state.catalog(), pending, journalsWanted, topicNames::deleting);
+        this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending);
+        this.nextProducerId = state.nextProducerId();
+    }
+
+    /** Carries out the first commands, until they have cost this much or one must wait. */
+    Done executeSome(List<AdminCommand> commands, long mostBytes) {
+        List<AdminResult> results = new ArrayList<>();
+        long bytes = 0;
+        for (AdminCommand command : commands) {
+            if (bytes >= mostBytes || mustWait(command)) {
+                break;
+            }
+            long before = pending.addedBytes();
+            AdminResult result = execute(command);
+            results.add(result);
+            bytes += Math.max(
+                    AdminPacing.COMMAND_BYTES,
+                    pending.addedBytes() - before + result.message().length());
+        }
+        return new Done(results, bytes);
+    }
+
+    private boolean mustWait(AdminCommand command) {
+        return command instanceof AdminCommand.CreateTopic create
+                && (catalog.isBeingDeleted(create.name())
+                        || (catalog.wasDeleted(create.name()) && !topicNames.isSafe(create.name())));
+    }
+
+    private AdminResult execute(AdminCommand command) {
+        try {
+            return switch (command) {
+                case AdminCommand.CreateTopic create -> tenants.createTopic(create, nextProducerId);
+                case AdminCommand.DeleteTopic(long number) -> catalog.delete(number);
+                case AdminCommand.GrowTopic grow -> catalog.grow(grow);
+                case AdminCommand.ConfigureTopic configure -> catalog.configure(configure);
+                case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);
+                case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
+                case AdminCommand.AcceptLoss(int journal) -> acceptLoss.apply(journal);
+                case AdminCommand.Sync _ -> AdminResult.OK;
+                case TenantCommand about -> tenants.execute(about);
+            };
+        } catch (MalformedException e) {
+            return AdminResult.refused(Code.INVALID, String.valueOf(e.getMessage()));
+        }
+    }
+
+    private AdminResult reserveProducerIds(int count) {
+        long first = nextProducerId;
+        nextProducerId += Math.max(count, 0);
+        pending.add(new Change.ReserveProducerIds(nextProducerId));
+        return AdminResult.ok(first);
+    }
+
+    private AdminResult setDuty(int id, NodeInfo.Duty duty) {
+        NodeInfo node = pending.topology().node(id);
+        if (node == null) {
+            return AdminResult.refused(Code.NOT_FOUND, "there is no node " + id);
+        }
+        long staying = pending.nodes().stream()
+                .filter(other -> other.id() != id && other.duty() != NodeInfo.Duty.DECOMMISSION)
+                .count();
+        if (duty == NodeInfo.Duty.DECOMMISSION && staying < JournalRow.COPIES) {
+            return AdminResult.refused(
+                    Code.TOO_FEW_NODES, "a cluster needs three nodes; add one before decommissioning node " + id);
+        }
+        pending.put(node.with(duty));
+        return AdminResult.OK;
+    }
+}

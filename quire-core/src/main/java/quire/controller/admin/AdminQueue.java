@@ -1,0 +1,119 @@
+package quire.controller.admin;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import quire.controller.commit.PendingCommit;
+import quire.model.AdminResult;
+import quire.model.Change;
+import quire.model.Member;
+import quire.model.Receipt;
+import quire.model.Receipts;
+import quire.model.Tenants;
+import quire.model.Ticks;
+import quire.protocol.ControlMessage.AdminRequest;
+
+/**
+ * Admin requests that await a commit. Each is carried out once at most, however often and late it arrives. A commit takes
+ * a bounded amount of them, from the tenants that have had least, and only the start of a request if it is large.
+ */
+public final class AdminQueue {
+    /**
+     * Small enough that a failover which finds one in flight hardly notices. One more command may follow, and the largest
+     * leaves the whole well within {@code Quorum.MAX_COMMAND_BYTES}.
+     */
+    private static final int COMMIT_BYTES = 256 << 10;
+
+    /** By then the node has sent it again, unless it has given up. */
+    private static final int HOLD_TICKS = 3 * Ticks.PER_SECOND;
+
+    public record Answer(int node, long requestId, List<AdminResult> results) {}
+
+    private record Arrival(Member from, AdminRequest request, long tick) {}
+
+    /** A node has one request out for each caller, but for its own two. */
+    private record Place(Member from, String caller, boolean isSync) {}
+
+    private final Map<Place, Arrival> waiting = new LinkedHashMap<>();
+    private final AdminPacing pacing;
+    private long tick;
+
+    public AdminQueue(Tenants tenants) {
+        this.pacing = new AdminPacing(tenants);
+    }
+
+    public void add(Member from, AdminRequest request) {
+        waiting.merge(
+                new Place(from, request.caller(), request.isOnlySync()),
+                new Arrival(from, request, tick),
+                (earlier, later) -> later.request().id() < earlier.request().id() ? earlier : later);
+    }
+
+    public boolean isEmpty() {
+        return waiting.isEmpty();
+    }
+
+    public void tick() {
+        tick++;
+        pacing.tick();
+        waiting.values().removeIf(arrival -> tick - arrival.tick() > HOLD_TICKS);
+    }
+
+    /**
+     * Puts as many commands into the draft as fit. The answers hold only if it commits.
+     *
+     * @param isUrgent whether the commit is to carry nothing but nodes' own requests
+     */
+    public List<Answer> serve(
+            AdminCommandExecutor executor, Receipts committed, PendingCommit pending, boolean isUrgent) {
+        List<Map.Entry<Place, Arrival>> turns = waiting.entrySet().stream()
+                .filter(turn -> isUrgent
+                        ? isNodesOwn(turn.getKey())
+                        : pacing.credit(turn.getKey().caller()) > 0)
+                .sorted(Comparator.comparingLong(
+                        turn -> pacing.debt(turn.getKey().caller())))
+                .map(Map.Entry::copyOf)
+                .toList();
+        Receipts receipts = committed.copy();
+        List<Answer> answers = new ArrayList<>();
+        long room = COMMIT_BYTES;
+        for (var turn : turns) {
+            Member from = turn.getValue().from();
+            AdminRequest request = turn.getValue().request();
+            if (!pending.topology().isRegistered(from) || receipts.isOutdated(from, request.id())) {
+                waiting.remove(turn.getKey());
+                continue;
+            }
+            List<AdminResult> results =
+                    receipts.find(from, request.id()).map(Receipt::results).orElse(null);
+            if (results == null) {
+                long share = isNodesOwn(turn.getKey())
+                        ? COMMIT_BYTES
+                        : Math.min(Math.min(room, 1 + COMMIT_BYTES / turns.size()), pacing.credit(request.caller()));
+                AdminCommandExecutor.Done done = executor.executeSome(request.commands(), share);
+                results = done.results();
+                if (results.isEmpty()) {
+                    continue;
+                }
+                if (!isNodesOwn(turn.getKey())) {
+                    room -= done.bytes();
+                    pacing.chargeRequest(request.caller(), done.bytes());
+                }
+                if (!request.isOnlySync()) {
+                    Receipt receipt = new Receipt(from, request.id(), request.floor(), results);
+                    receipts.add(receipt);
+                    pending.add(new Change.PutReceipt(receipt));
+                }
+            }
+            waiting.remove(turn.getKey());
+            answers.add(new Answer(from.node(), request.id(), results));
+        }
+        return answers;
+    }
+
+    private static boolean isNodesOwn(Place place) {
+        return place.caller().equals(AdminCallers.NODE);
+    }
+}

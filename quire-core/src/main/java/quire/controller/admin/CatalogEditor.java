@@ -1,0 +1,191 @@
+package quire.controller.admin;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quire.controller.commit.PendingCommit;
+import quire.controller.placement.PartitionAssigner;
+import quire.model.AdminCommand.ConfigureTopic;
+import quire.model.AdminCommand.CreateTopic;
+import quire.model.AdminCommand.GrowTopic;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Catalog;
+import quire.model.Change;
+import quire.model.Quota;
+import quire.model.Topic;
+
+/** Decides the catalog's changes for one commit. */
+final class CatalogEditor {
+    private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
+
+    private final Catalog catalog;
+    private final PendingCommit pending;
+    private final PartitionAssigner assigner;
+    private final Map<String, Topic> created = new HashMap<>();
+    private final Map<String, List<Topic>> createdByTenant = new HashMap<>();
+    private final Map<Long, Optional<Topic>> edited = new HashMap<>();
+
+    /** Of the tenants whose quota has been checked in this commit. */
+    private final Map<String, Long> partitionsByTenant = new HashMap<>();
+
+    private final Consumer<String> onDeletion;
+    private long nextTopicNumber;
+    private long partitionCount;
+
+    /** @param onDeletion is given the name of each topic that it deletes */
+    CatalogEditor(
+            Catalog catalog, PendingCommit pending, IntUnaryOperator journalsWanted, Consumer<String> onDeletion) {
+        this.onDeletion = onDeletion;
+        this.catalog = catalog;
+        this.pending = pending;
+        this.assigner = new PartitionAssigner(catalog, pending, journalsWanted);
+        this.nextTopicNumber = catalog.nextTopicNumber();
+        this.partitionCount = catalog.partitionCount();
+    }
+
+    /** Whether this very commit deletes the topic of this name. */
+    boolean isBeingDeleted(String name) {
+        Topic named = named(name);
+        return named != null && current(named.number()) == null;
+    }
+
+    /** Whether an earlier commit, not long ago, left this name free. */
+    boolean wasDeleted(String name) {
+        return named(name) == null && catalog.wasRecentlyDeleted(name);
+    }
+
+    private @Nullable Topic named(String name) {
+        return created.getOrDefault(name, catalog.topic(name));
+    }
+
+    AdminResult create(CreateTopic command, long nextProducerId) {
+        Topic named = named(command.name());
+        if (named != null && current(named.number()) != null) {
+            boolean isRetry = named.id().getMostSignificantBits() == command.salt();
+            return isRetry
+                    ? AdminResult.ok(named.number())
+                    : AdminResult.refused(Code.ALREADY_EXISTS, "topic '" + command.name() + "' already exists");
+        }
+        AdminResult room = checkRoom(command.name(), 0, command.partitions());
+        if (!room.isOk()) {
+            return room;
+        }
+        boolean reborn = named != null || catalog.wasRecentlyDeleted(command.name());
+        Topic topic = new Topic(
+                command.name(),
+                nextTopicNumber,
+                command.salt(),
+                reborn ? nextProducerId : 0,
+                new int[0],
+                command.settings());
+        nextTopicNumber++;
+        created.put(topic.name(), topic);
+        createdByTenant.computeIfAbsent(topic.tenant(), _ -> new ArrayList<>()).add(topic);
+        return put(grown(topic, command.partitions()));
+    }
+
+    AdminResult delete(long number) {
+        if (current(number) instanceof Topic topic) {
+            partitionsByTenant.computeIfPresent(topic.tenant(), (_, count) -> count - topic.partitionCount());
+            onDeletion.accept(topic.name());
+            edited.put(number, Optional.empty());
+            pending.add(new Change.RemoveTopic(number));
+        }
+        return number < nextTopicNumber ? AdminResult.OK : notFound();
+    }
+
+    AdminResult grow(GrowTopic command) {
+        Topic topic = current(command.number());
+        if (topic == null) {
+            return notFound();
+        }
+        if (command.partitions() == topic.partitionCount()) {
+            return AdminResult.ok(topic.number());
+        }
+        AdminResult room = checkRoom(topic.name(), topic.partitionCount(), command.partitions());
+        return room.isOk()
+                ? put(grown(topic, command.partitions()).numberedFrom(topic.partitionCount(), nextTopicNumber++))
+                : room;
+    }
+
+    AdminResult configure(ConfigureTopic command) {
+        Topic topic = current(command.number());
+        if (topic == null) {
+            return notFound();
+        }
+        Map<String, String> settings = new HashMap<>(topic.settings());
+        command.unset().forEach(settings::remove);
+        settings.putAll(command.set());
+        return settings.equals(topic.settings()) ? AdminResult.ok(topic.number()) : put(topic.withSettings(settings));
+    }
+
+    /** As they stand with this commit's changes so far. */
+    List<Topic> topicsOf(String tenant) {
+        return Stream.concat(
+                        catalog.topicsOf(tenant).stream(), createdByTenant.getOrDefault(tenant, List.of()).stream())
+                .map(topic -> current(topic.number()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private AdminResult checkRoom(String topic, int had, int wanted) {
+        if (wanted <= had || wanted > Topic.MAX_PARTITIONS) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "the topic can have from " + (had + 1) + " to " + Topic.MAX_PARTITIONS + " partitions");
+        }
+        if (partitionCount + wanted - had > MAX_CLUSTER_PARTITIONS) {
+            return AdminResult.refused(
+                    Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");
+        }
+        String tenant = Topic.tenantOf(topic);
+        long quota =
+                topic.equals(Topic.GROUPS) ? Quota.UNLIMITED : catalog.tenants().limit(tenant, Quota.PARTITIONS);
+        if (quota != Quota.UNLIMITED && partitionsOf(tenant) + wanted - had > quota) {
+            return AdminResult.refused(
+                    Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
+        }
+        if (!assigner.canPick()) {
+            return AdminResult.refused(
+                    Code.TOO_FEW_NODES,
+                    "a topic needs three running nodes, but there are "
+                            + assigner.workers().size());
+        }
+        return AdminResult.OK;
+    }
+
+    private long partitionsOf(String tenant) {
+        return partitionsByTenant.computeIfAbsent(
+                tenant,
+                _ -> topicsOf(tenant).stream().mapToLong(Topic::partitionCount).sum());
+    }
+
+    private Topic grown(Topic topic, int partitions) {
+        partitionsByTenant.computeIfPresent(topic.tenant(), (_, count) -> count + partitions - topic.partitionCount());
+        partitionCount += partitions - topic.partitionCount();
+        return assigner.grow(topic, partitions);
+    }
+
+    private @Nullable Topic current(long number) {
+        return edited.getOrDefault(number, Optional.ofNullable(catalog.topic(number)))
+                .orElse(null);
+    }
+
+    private AdminResult put(Topic topic) {
+        edited.put(topic.number(), Optional.of(topic));
+        pending.add(new Change.PutTopic(topic));
+        return AdminResult.ok(topic.number());
+    }
+
+    private static AdminResult notFound() {
+        return AdminResult.refused(Code.NOT_FOUND, "the topic doesn't exist");
+    }
+}

@@ -1,0 +1,156 @@
+package quire.controller.admin;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import quire.controller.commit.PendingCommit;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
+import quire.model.Change;
+import quire.model.Login;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.model.TenantId;
+import quire.model.Tenants;
+import quire.model.Topic;
+
+/** Decides the changes to tenants for one commit. */
+final class TenantEditor {
+    private static final int MAX_LOGINS = 16;
+
+    /** They go in one commit, which this keeps within {@code Quorum.MAX_COMMAND_BYTES}. */
+    private static final int MAX_TOPICS_DELETED = 100_000;
+
+    private final Tenants committed;
+    private final CatalogEditor topics;
+    private final PendingCommit pending;
+    private final Map<String, Tenant> edited = new HashMap<>();
+
+    TenantEditor(Tenants committed, CatalogEditor topics, PendingCommit pending) {
+        this.committed = committed;
+        this.topics = topics;
+        this.pending = pending;
+    }
+
+    AdminResult execute(TenantCommand command) {
+        return switch (command) {
+            case TenantCommand.Create(Tenant tenant, long salt) -> create(tenant, salt);
+            case TenantCommand.Delete(String name, boolean withTopics) -> delete(name, withTopics);
+            case TenantCommand.PutLogin(Login login) -> edit(login.tenant(), tenant -> tenant.with(login));
+            case TenantCommand.Revoke(String login) -> edit(Login.tenantOf(login), tenant -> tenant.without(login));
+            case TenantCommand.SetQuotas(String name, var limits) -> editOrAdopt(name, row -> withLimits(row, limits));
+            case TenantCommand.SetSuspended(String name, boolean suspended) ->
+                Tenant.isLegalName(name) ? editOrAdopt(name, row -> row.withSuspension(suspended)) : notFound(name);
+        };
+    }
+
+    /**
+     * A node may not have heard of a tenant's deletion, and a request may outlast it. Without this, the topic would belong
+     * to no tenant and be under no quota, or would be the next one's.
+     */
+    AdminResult createTopic(AdminCommand.CreateTopic command, long nextProducerId) {
+        String name = Topic.tenantOf(command.name());
+        return command.tenantId() == TenantId.NONE
+                        || command.tenantId() == idOf(name).value()
+                ? topics.create(command, nextProducerId)
+                : AdminResult.refused(Code.NOT_FOUND, "tenant " + name + " has been deleted");
+    }
+
+    private AdminResult create(Tenant tenant, long salt) {
+        Tenant existing = current(tenant.name());
+        if (existing == null) {
+            return put(tenant.withId(idOf(tenant.name()).afterCreation(salt)));
+        }
+        // Verifiers are salted, so only a retry brings the same ones.
+        return existing.equals(tenant.withId(existing.id()))
+                ? AdminResult.OK
+                : AdminResult.refused(Code.ALREADY_EXISTS, "tenant " + tenant.name() + " already exists");
+    }
+
+    private AdminResult delete(String name, boolean withTopics) {
+        if (!Tenant.isLegalName(name)) {
+            return notFound(name);
+        }
+        List<Topic> owned = topics.topicsOf(name);
+        if (!owned.isEmpty() && !withTopics) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "tenant " + name + " still has " + owned.size() + " topics; delete them first, or with it");
+        }
+        if (owned.size() > MAX_TOPICS_DELETED) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "at most %d topics can be deleted with a tenant, but %s has %d; delete some first"
+                            .formatted(MAX_TOPICS_DELETED, name, owned.size()));
+        }
+        owned.forEach(topic -> topics.delete(topic.number()));
+        if (current(name) != null || !owned.isEmpty()) {
+            edited.put(name, Tenant.afterDeletion(name, idOf(name)));
+            pending.add(new Change.RemoveTenant(name));
+        }
+        return AdminResult.OK;
+    }
+
+    /** A tenant that so far exists only in its topics' names gets a row. */
+    private AdminResult editOrAdopt(String name, UnaryOperator<Tenant> change) {
+        Tenant tenant = current(name);
+        if (tenant == null
+                && !name.equals(Tenant.DEFAULTS)
+                && topics.topicsOf(name).isEmpty()) {
+            return notFound(name);
+        }
+        Tenant row = tenant != null ? tenant : new Tenant(name, List.of(), Map.of()).withId(idOf(name));
+        return put(change.apply(row));
+    }
+
+    private static Tenant withLimits(Tenant row, Map<Quota, Long> limits) {
+        Map<Quota, Long> quotas = new HashMap<>(row.quotas());
+        quotas.putAll(limits);
+        quotas.values().removeIf(limit -> limit < 0);
+        return row.withQuotas(quotas);
+    }
+
+    private AdminResult edit(String name, UnaryOperator<Tenant> change) {
+        Tenant tenant = current(name);
+        return tenant == null ? notFound(name) : put(change.apply(tenant));
+    }
+
+    private AdminResult put(Tenant tenant) {
+        String name = tenant.name();
+        if (!Tenant.isLegalName(name) && !name.equals(Tenant.DEFAULTS)) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "a tenant's name is up to 64 letters, digits, _ and -, starts with a letter or digit, and isn't "
+                            + Tenant.OPERATOR);
+        }
+        if (tenant.logins().size() > MAX_LOGINS
+                || !tenant.logins().stream()
+                        .allMatch(login -> Login.isLegalName(login.name())
+                                && login.tenant().equals(name))) {
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "%s can have %d logins, named %s or %s.LABEL".formatted(name, MAX_LOGINS, name, name));
+        }
+        edited.put(name, tenant);
+        pending.add(new Change.PutTenant(tenant));
+        return AdminResult.OK;
+    }
+
+    private @Nullable Tenant current(String name) {
+        Tenant tenant = edited.getOrDefault(name, committed.named(name));
+        return tenant == null || tenant.deleted() ? null : tenant;
+    }
+
+    private TenantId idOf(String name) {
+        Tenant tenant = edited.get(name);
+        return tenant == null ? committed.idOf(name) : tenant.id();
+    }
+
+    private static AdminResult notFound(String name) {
+        return AdminResult.refused(Code.NOT_FOUND, "there is no tenant " + name);
+    }
+}

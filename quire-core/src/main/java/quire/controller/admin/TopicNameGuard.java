@@ -1,0 +1,58 @@
+package quire.controller.admin;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import quire.model.Change;
+import quire.model.ClusterState;
+
+/**
+ * Says when a deleted topic's name may be given to a new one. Clients write and commit offsets by name, and a leader
+ * trusts its own catalog for a name that it finds there. So every journal's leader must have heard of the deletion, and
+ * of its own election, since until then its predecessor can still commit.
+ */
+public final class TopicNameGuard {
+    private static final int MOST_NAMES = 10_000;
+
+    private final ClusterState state;
+    private final Map<Integer, Long> versionsHeard = new HashMap<>();
+
+    /** Name by name, so that one tenant's stream of deletions doesn't keep every other name waiting. Oldest first. */
+    private final SequencedMap<String, Long> versionsOfDeletions = new LinkedHashMap<>();
+
+    /** For any name. */
+    private long versionNeeded;
+
+    public TopicNameGuard(ClusterState state) {
+        this.state = state;
+        this.versionNeeded = state.version();
+    }
+
+    public void nodeHas(int node, long version) {
+        versionsHeard.merge(node, version, Math::max);
+    }
+
+    /** The next commit is to delete a topic of this name. */
+    void deleting(String name) {
+        versionsOfDeletions.putLast(name, state.version() + 1);
+        if (versionsOfDeletions.size() > MOST_NAMES) {
+            versionNeeded =
+                    Math.max(versionNeeded, versionsOfDeletions.pollFirstEntry().getValue());
+        }
+    }
+
+    public void committed(List<Change> changes) {
+        if (changes.stream().anyMatch(Change.PutJournal.class::isInstance)) {
+            versionNeeded = Math.max(versionNeeded, state.version());
+        }
+    }
+
+    boolean isSafe(String name) {
+        // A deletion that is ahead of the state has not been committed, and may never be.
+        long needed = Math.min(state.version(), Math.max(versionNeeded, versionsOfDeletions.getOrDefault(name, 0L)));
+        return state.topology().journals().stream()
+                .allMatch(row -> row.hasLeader() && versionsHeard.getOrDefault(row.leader(), 0L) >= needed);
+    }
+}

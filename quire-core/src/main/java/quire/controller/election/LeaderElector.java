@@ -1,0 +1,150 @@
+package quire.controller.election;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import quire.controller.commit.PendingCommit;
+import quire.controller.membership.FailureDetector;
+import quire.model.AdminResult;
+import quire.model.JournalRequest;
+import quire.model.JournalRequest.ProposeInSync;
+import quire.model.JournalRequest.ReportFork;
+import quire.model.JournalRequest.ReportLog;
+import quire.model.JournalRequest.Resign;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/**
+ * Who leads each journal, and who is in its in-sync set.
+ *
+ * <p>The controller elects but doesn't shrink sets on its own. After an outage it believes in incarnations that are
+ * already gone, and would drop the very replicas that came back first. A leader's proposal proves that somebody lives.
+ */
+public final class LeaderElector {
+    private final FailureDetector detector;
+    private final LogComparisonElection logComparison;
+    private final LeadershipLoad load;
+
+    public LeaderElector(FailureDetector detector, LeadershipLoad load) {
+        this.detector = detector;
+        this.logComparison = new LogComparisonElection(detector);
+        this.load = load;
+    }
+
+    public void handle(Member from, JournalRequest request, PendingCommit pending) {
+        if (!pending.hasJournal(request.journal())) {
+            return;
+        }
+        JournalRow row = pending.topology().journal(request.journal());
+        switch (request) {
+            case ProposeInSync proposal
+            when row.isLedBy(from) && proposal.version() == row.version() ->
+                pending.put(row.withInSync(
+                        isAcceptable(proposal.members(), from, row, pending.topology())
+                                ? proposal.members()
+                                : row.inSync()));
+            case Resign resign
+            when row.isLedBy(from) && resign.epoch() == row.epoch() -> resign(from, resign, row, pending);
+            case ReportLog report
+            when !row.hasLeader() && report.epoch() == row.epoch() -> logComparison.record(from, report);
+            // A leader of an earlier epoch can be contradicted without anything being lost.
+            case ReportFork fork
+            when row.isLedBy(from) && fork.epoch() == row.epoch() ->
+                pending.put(LogComparisonElection.halt(row, fork.witness()));
+            default -> {}
+        }
+    }
+
+    private static boolean isAcceptable(List<Member> members, Member leader, JournalRow row, Topology topology) {
+        return members.contains(leader)
+                && members.size() >= JournalRow.MIN_COPIES
+                && members.stream().map(Member::node).distinct().count() == members.size()
+                && members.stream()
+                        .allMatch(member -> row.replicas().contains(member.node())
+                                && (row.inSync().contains(member) || topology.isRunning(member)));
+    }
+
+    private void resign(Member leader, Resign resign, JournalRow row, PendingCommit pending) {
+        List<NodeInfo> others = runningMembers(row, pending.topology()).stream()
+                .filter(node -> node.id() != leader.node())
+                .toList();
+        if (others.isEmpty()) {
+            return;
+        }
+        boolean preferredWillDo = others.stream().anyMatch(node -> node.id() == resign.successor());
+        JournalRow next = row.withLeader(preferredWillDo ? resign.successor() : best(row, others, pending));
+        if (resign.unfit()) {
+            detector.putOnProbation(leader.node());
+            if (others.size() >= JournalRow.MIN_COPIES) {
+                next = next.withInSync(row.inSync().stream()
+                        .filter(member -> !member.equals(leader))
+                        .toList());
+            }
+        }
+        pending.put(next);
+    }
+
+    /** Finds a leader for every journal whose own has stopped. They all go into the one commit. */
+    public void fillVacancies(PendingCommit pending) {
+        for (JournalRow row : pending.journals()) {
+            Member leader = row.memberOn(row.leader());
+            if (leader != null && pending.topology().isRunning(leader)) {
+                continue;
+            }
+            List<NodeInfo> candidates = runningMembers(row, pending.topology());
+            if (!candidates.isEmpty()) {
+                pending.put(row.withLeader(best(row, candidates, pending)));
+            } else if (row.hasLeader()) {
+                // Replicas report their logs only in an epoch without a leader, in which the logs can't change.
+                pending.put(row.withLeader(JournalRow.NOBODY));
+            } else {
+                logComparison.elect(row, pending.topology()).ifPresent(pending::put);
+            }
+        }
+    }
+
+    public AdminResult acceptLoss(int journal, PendingCommit pending) {
+        if (!pending.hasJournal(journal)) {
+            return AdminResult.refused(AdminResult.Code.NOT_FOUND, "there is no journal " + journal);
+        }
+        JournalRow row = pending.topology().journal(journal);
+        if (pending.topology().inSyncNodes(row).size() >= JournalRow.MIN_COPIES) {
+            return AdminResult.refused(
+                    AdminResult.Code.INVALID, "journal " + journal + " has two copies, so nothing need be lost");
+        }
+        if (row.hasLeader()) {
+            // Its log is the only one, and it may now give up what is damaged in it.
+            pending.put(row.withLeader(row.leader()).withLossAccepted());
+            return AdminResult.OK;
+        }
+        Optional<JournalRow> elected = logComparison.electAcceptingLoss(row, pending.topology());
+        elected.ifPresent(pending::put);
+        return elected.isPresent()
+                ? AdminResult.OK
+                : AdminResult.refused(
+                        AdminResult.Code.TOO_FEW_NODES,
+                        "no replica of journal " + journal + " is running; start one of nodes " + row.replicas()
+                                + ", on an empty disk if need be");
+    }
+
+    private static List<NodeInfo> runningMembers(JournalRow row, Topology topology) {
+        return topology.inSyncNodes(row).stream().map(topology::node).toList();
+    }
+
+    private int best(JournalRow row, List<NodeInfo> candidates, PendingCommit pending) {
+        Comparator<NodeInfo> preference = Comparator.comparing((NodeInfo node) -> !detector.isResponsive(node))
+                .thenComparing(node -> !node.takesWork())
+                .thenComparing(
+                        node -> detector.isCold(node) || pending.topology().isCatchingUp(node.id()))
+                .thenComparingDouble(node -> load.ifLeading(row, node.id(), pending.topology()))
+                // Of equals, the one that will have fewer chances at the same leader's other journals.
+                .thenComparingLong(node -> pending.topology().journals().stream()
+                        .filter(other -> other.leader() == row.leader()
+                                && other.replicas().contains(node.id()))
+                        .count());
+        return Collections.min(candidates, preference).id();
+    }
+}

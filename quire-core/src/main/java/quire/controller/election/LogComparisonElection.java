@@ -1,0 +1,192 @@
+package quire.controller.election;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.membership.FailureDetector;
+import quire.model.JournalRequest.ReportLog;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/**
+ * Elects a leader when every member of a journal's in-sync set has restarted or stopped.
+ *
+ * <p>Each member's disk had all that was committed, but any one disk may have been swapped for an older copy, and its
+ * node can't tell. So one log proves nothing, while the longer of two does.
+ *
+ * <p>Two bad disks can defeat that. A replica outside the set can't make up for them, but it may expose them, by having
+ * committed more than any member holds. The journal then waits for an operator.
+ */
+final class LogComparisonElection {
+    private static final Logger LOG = LoggerFactory.getLogger(LogComparisonElection.class);
+
+    private record Answer(Member from, ReportLog log) {}
+
+    private static final Comparator<Answer> BY_LENGTH = Comparator.comparingInt(
+                    (Answer answer) -> answer.log().lastEpoch())
+            .thenComparingLong(answer -> answer.log().end());
+
+    private final FailureDetector detector;
+    private final Map<Integer, Map<Integer, Answer>> answersByJournal = new HashMap<>();
+
+    LogComparisonElection(FailureDetector detector) {
+        this.detector = detector;
+    }
+
+    void record(Member from, ReportLog report) {
+        answersByJournal
+                .computeIfAbsent(report.journal(), _ -> new TreeMap<>())
+                .put(from.node(), new Answer(from, report));
+    }
+
+    /** The row's next state, or nothing while it must wait. */
+    Optional<JournalRow> elect(JournalRow row, Topology topology) {
+        List<Answer> answers = answers(row, topology);
+        if (row.isUnverified()) {
+            return electUnverified(row, answers, topology);
+        }
+        List<Answer> fromMembers = answers.stream()
+                .filter(answer -> row.memberOn(answer.from().node()) != null)
+                .toList();
+        long intact = fromMembers.stream()
+                .filter(answer -> row.hasDiskOf(answer.from()))
+                .count();
+        // A disk known to have lost something is the one bad disk, so it is no witness. But once nobody is left to
+        // hear from, waiting gains nothing, and what it does hold is still a true prefix of some leader's log.
+        boolean allMembers = fromMembers.size() == row.inSync().size();
+        boolean vouchedFor = intact >= JournalRow.MIN_COPIES;
+        if (!vouchedFor && !(intact > 0 && allMembers && !mayYetHearMore(row, answers, topology))) {
+            return Optional.empty();
+        }
+        Answer longest = Collections.max(
+                fromMembers,
+                BY_LENGTH
+                        .thenComparing(answer -> row.hasDiskOf(answer.from()))
+                        .thenComparing(
+                                answer -> answer.from().node() == row.replicas().getFirst()));
+        for (Answer witness : answers) {
+            if (witness.log().committedEnd() > longest.log().end()) {
+                return allMembers ? Optional.of(discredit(row, witness, longest)) : Optional.empty();
+            }
+        }
+        if (!vouchedFor) {
+            LOG.warn(
+                    "Journal {} goes on from node {}'s log, and no second disk can vouch for it. Nothing is lost unless"
+                            + " that node's disk is an old copy.",
+                    row.id(),
+                    longest.from().node());
+        }
+        return Optional.of(crown(longest, row));
+    }
+
+    /**
+     * Nobody knows who was last in sync, but it was two of the three replicas, so one of any two logs is complete. A single log
+     * will do if it was in sync when last heard of, and no node is left to hear from.
+     */
+    private Optional<JournalRow> electUnverified(JournalRow row, List<Answer> answers, Topology topology) {
+        List<NodeInfo> absent = topology.nodes().values().stream()
+                .filter(node -> !node.isRunning())
+                .toList();
+        if (mayYetHearMore(row, answers, topology) || absent.stream().anyMatch(detector::mayBeStarting)) {
+            return Optional.empty();
+        }
+        List<Answer> logs =
+                answers.stream().filter(answer -> answer.log().end() > 0).toList();
+        boolean enough = logs.size() >= JournalRow.MIN_COPIES
+                || (absent.isEmpty() && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
+        return enough ? Optional.of(crown(Collections.max(logs, BY_LENGTH), settled(row, answers))) : Optional.empty();
+    }
+
+    /** Gives an unverified journal to the nodes with the longest logs. Only those that hold one can vouch for anything. */
+    private static JournalRow settled(JournalRow row, List<Answer> answers) {
+        List<Member> members = new ArrayList<>();
+        for (Answer answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
+            members.add(
+                    answer.log().end() > 0
+                            ? answer.from().withoutIncarnation()
+                            : answer.from().withoutDisk());
+        }
+        List<Integer> chosen = Stream.concat(members.stream().map(Member::node), row.replicas().stream())
+                .distinct()
+                .limit(JournalRow.COPIES)
+                .toList();
+
+        if (members.size() < JournalRow.MIN_COPIES) {
+            members.add(Member.placeholder(chosen.get(1)));
+        }
+        return row.withReplicas(row.replicas().stream().filter(chosen::contains).toList(), JournalRow.NOBODY)
+                .withInSync(members.stream().limit(JournalRow.COPIES).toList());
+    }
+
+    private boolean mayYetHearMore(JournalRow row, List<Answer> answers, Topology topology) {
+        return row.replicas().stream()
+                .filter(id -> answers.stream().noneMatch(answer -> answer.from().node() == id))
+                .anyMatch(id -> topology.node(id) instanceof NodeInfo node && detector.mayBeStarting(node));
+    }
+
+    /** It goes into the row, so that the journal says why it waits, and still waits when the witness has gone. */
+    private static JournalRow discredit(JournalRow row, Answer witness, Answer longest) {
+        LOG.error(
+                "Journal {} has lost acknowledged messages: node {} has committed {} entries, but the in-sync replicas"
+                        + " hold only {}. It takes no writes until you run `quire journal accept-loss {}`. If a node was"
+                        + " started with the wrong disk, give it the right one first.",
+                row.id(),
+                witness.from().node(),
+                witness.log().committedEnd(),
+                longest.log().end(),
+                row.id());
+        return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());
+    }
+
+    /** For a witness that came after the election. No member is left to elect, so only accepted loss gives a leader. */
+    static JournalRow halt(JournalRow row, int witness) {
+        LOG.error(
+                "Journal {} has lost acknowledged messages: node {} has committed entries that leader {} lacks, and their"
+                        + " offsets may have been given to other messages. It serves nothing until you run `quire journal"
+                        + " accept-loss {}`, which erases that node's replica.",
+                row.id(),
+                witness,
+                row.leader(),
+                row.id());
+        return row.withLeader(JournalRow.NOBODY)
+                .withInSync(row.inSync().stream()
+                        .map(member -> Member.placeholder(member.node()))
+                        .toList());
+    }
+
+    Optional<JournalRow> electAcceptingLoss(JournalRow row, Topology topology) {
+        List<Answer> answers = answers(row, topology);
+        return answers.stream()
+                .max(BY_LENGTH)
+                .map(longest -> crown(longest, row.isUnverified() ? settled(row, answers) : row)
+                        .withLossAccepted());
+    }
+
+    private List<Answer> answers(JournalRow row, Topology topology) {
+        return answersByJournal.getOrDefault(row.id(), Map.of()).values().stream()
+                .filter(answer -> answer.log().epoch() == row.epoch()
+                        && topology.isRunning(answer.from())
+                        && row.replicas().contains(answer.from().node()))
+                .toList();
+    }
+
+    /** The other members keep their old incarnations, so nothing commits until one of them has caught up and rejoined. */
+    private JournalRow crown(Answer winner, JournalRow row) {
+        answersByJournal.remove(row.id());
+        List<Member> members = new ArrayList<>(List.of(winner.from()));
+        row.inSync().stream()
+                .filter(member -> member.node() != winner.from().node())
+                .forEach(members::add);
+        return row.withLeader(winner.from().node()).withInSync(members);
+    }
+}

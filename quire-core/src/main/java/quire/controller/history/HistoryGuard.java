@@ -1,0 +1,188 @@
+package quire.controller.history;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.commit.PendingCommit;
+import quire.controller.commit.Quorum;
+import quire.model.Change;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.model.Lineage;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.protocol.NodeHistory;
+
+/**
+ * Keeps one active controller from building on metadata that has gone back. It checks what each node knows against the
+ * state, halts if any knows more, and begins a new era once an operator has accepted the loss.
+ */
+public final class HistoryGuard {
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryGuard.class);
+
+    private final ClusterState state;
+    private final IdFloors floors;
+    private final long term;
+    private final long tenureId;
+    private final Map<Integer, NodeHello> heard = new TreeMap<>();
+
+    /** The nodes that know more than the state. Stopping one doesn't unsay that, but starting it with another disk does. */
+    private final Set<Integer> witnesses = new TreeSet<>();
+
+    private String haltedFor = "";
+    private int eraGivenUp = -1;
+
+    public HistoryGuard(ClusterState state, IdFloors floors, long term) {
+        this.state = state;
+        this.floors = floors;
+        this.term = term;
+        this.tenureId = floors.tenureId();
+    }
+
+    public void hear(NodeHello hello) {
+        heard.put(hello.member().node(), hello);
+        witnesses.add(hello.member().node());
+        review();
+    }
+
+    /** Whether the node runs on metadata whose loss has been accepted. It can't be told of the changes since. */
+    public boolean isStranded(NodeHello hello) {
+        var inMemory = hello.hello().history().inMemory();
+        return inMemory.era() < era() && !state.includes(inMemory);
+    }
+
+    /** The hellos that tell of more than the state has. That proves nothing yet: the controller may have been deposed. */
+    public List<NodeHello> objections() {
+        review();
+        return witnesses.stream().map(heard::get).toList();
+    }
+
+    private void review() {
+        witnesses.removeIf(node -> heard.get(node) instanceof NodeHello hello
+                && hello.hello().history().unknownTo(state).isEmpty());
+        if (witnesses.isEmpty()) {
+            haltedFor = "";
+        }
+    }
+
+    /** The state has been shown to be the quorum's latest since these hellos came. */
+    public void confirmed(List<NodeHello> objections) {
+        for (NodeHello hello : objections) {
+            hello.hello()
+                    .history()
+                    .unknownTo(state)
+                    .ifPresent(evidence -> halt(hello.member().node(), evidence));
+        }
+    }
+
+    private void halt(int witness, String evidence) {
+        if (haltedFor.isEmpty()) {
+            haltedFor = "the controllers' metadata has gone back: node " + witness + " " + evidence
+                    + ". Give the controllers their latest disks, or else " + Quorum.ASK_OPERATOR;
+            LOG.error("The controller decides nothing, because {}", haltedFor);
+        }
+    }
+
+    /** Empty unless the controller waits for an operator. */
+    public String haltedFor() {
+        return haltedFor;
+    }
+
+    public void acceptLoss() {
+        if (!haltedFor.isEmpty()) {
+            eraGivenUp = era();
+        }
+    }
+
+    /** Whether loss has been accepted, here or in the quorum, and no commit says so yet. */
+    public boolean isEraDue() {
+        return eraGivenUp == era()
+                || term / Quorum.TERMS_PER_LOSS > state.lineage().era().term() / Quorum.TERMS_PER_LOSS;
+    }
+
+    public boolean hasBegunTenure() {
+        return state.lineage().latest().id() == tenureId;
+    }
+
+    /** Every tenure leaves room for a history that may have been lost unnoticed, but for the one that founds the cluster. */
+    public Change beginTenure() {
+
+        long nextTopicNumber = histories()
+                .mapToLong(history -> history.highestTopicNumber() + 1)
+                .reduce(state.catalog().nextTopicNumber(), Math::max);
+        return state.clusterId() == 0 && !isEraDue()
+                ? new Change.BeginTenure(tenureId, nextTopicNumber, state.nextProducerId())
+                : new Change.BeginTenure(
+                        tenureId,
+                        floors.topicNumberAbove(nextTopicNumber),
+                        floors.producerIdAbove(state.nextProducerId()));
+    }
+
+    /** Who runs, leads and is in sync is out of date, so every node registers again and every journal compares its logs. */
+    public void beginEra(PendingCommit pending) {
+        int era = floors.eraAbove(IntStream.concat(
+                        pending.journals().stream().mapToInt(JournalRow::epoch),
+                        histories().mapToInt(NodeHistory::highestEpoch))
+                .reduce(era(), Math::max));
+        List<Integer> forked = pending.journals().stream()
+                .filter(this::hasGoneOn)
+                .map(JournalRow::id)
+                .toList();
+        LOG.warn(
+                "Going on from version {} of the metadata, since an operator has accepted the loss of the rest. Epochs"
+                        + " continue from {}.",
+                state.version(),
+                era);
+        pending.add(beginTenure());
+        pending.add(new Change.BeginEra(new Lineage.Era(era, term, forked)));
+        pending.journals().forEach(row -> pending.put(row.unverified(era)));
+        for (NodeInfo node : pending.nodes()) {
+            pending.put(new NodeInfo(
+                    node.member().withoutIncarnation(),
+                    node.address(),
+                    node.rack(),
+                    NodeInfo.Liveness.FENCED,
+                    node.duty()));
+        }
+    }
+
+    /** Its epochs may then have been used in both histories, so the witnesses' logs can't be compared with the others. */
+    private boolean hasGoneOn(JournalRow row) {
+        return !witnesses.isEmpty()
+                && row.hasLeader()
+                && row.inSync().stream().filter(this::runsOnThisHistory).count() >= JournalRow.MIN_COPIES;
+    }
+
+    private boolean runsOnThisHistory(Member member) {
+        return !witnesses.contains(member.node())
+                && heard.get(member.node()) instanceof NodeHello hello
+                && hello.member().equals(member);
+    }
+
+    /** Replicas may have moved in the lost history, and a node drops the logs that the table doesn't give it. */
+    public static void keepLogsOf(NodeHello registered, PendingCommit pending) {
+        int node = registered.member().node();
+        for (NodeHistory.HeldLog log : registered.hello().history().logs()) {
+            JournalRow row =
+                    pending.hasJournal(log.journal()) ? pending.topology().journal(log.journal()) : null;
+            if (row != null && row.isUnverified() && !row.replicas().contains(node)) {
+                pending.put(row.withReplicas(
+                        Stream.concat(row.replicas().stream(), Stream.of(node)).toList(), JournalRow.NOBODY));
+            }
+        }
+    }
+
+    private Stream<NodeHistory> histories() {
+        return heard.values().stream().map(hello -> hello.hello().history());
+    }
+
+    private int era() {
+        return state.lineage().era().number();
+    }
+}

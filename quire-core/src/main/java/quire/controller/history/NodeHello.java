@@ -1,0 +1,7 @@
+package quire.controller.history;
+
+import quire.model.Member;
+import quire.protocol.ControlMessage;
+
+/** A hello, and who sent it. */
+public record NodeHello(Member member, ControlMessage.Hello hello) {}

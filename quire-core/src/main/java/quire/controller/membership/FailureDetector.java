@@ -1,0 +1,153 @@
+package quire.controller.membership;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.NodeInfo.Liveness;
+import quire.model.Penalties;
+import quire.model.Ticks;
+
+/** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
+public final class FailureDetector {
+    private static final int LAST_CHANCE_TICKS = Ticks.ofMillis(600);
+    private static final int STRAGGLER_TICKS = 5 * Ticks.PER_SECOND;
+    private static final int COLD_SECONDS = 6;
+    private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
+    private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
+
+    private static final class Watch {
+        final Member member;
+        long heardTick;
+        boolean answered;
+        boolean refused;
+        boolean stopping;
+
+        Watch(Member member, long tick) {
+            this.member = member;
+            this.heardTick = tick;
+        }
+    }
+
+    private final int silenceTicks;
+    private final long graceTicks;
+    private final Map<Integer, Watch> watches = new HashMap<>();
+
+    /** They outlast a node's restarts, so that one which keeps failing waits longer each time before it leads again. */
+    private final Penalties<Integer> probations = new Penalties<>(FIRST_PROBATION_TICKS, MAX_PROBATION_TICKS);
+
+    private final Map<Integer, Long> startTicks = new HashMap<>();
+    private long tick;
+
+    public FailureDetector(long silenceMillis, long graceMillis) {
+        this.silenceTicks = Ticks.ofMillis(silenceMillis);
+        this.graceTicks = graceMillis / Ticks.MILLIS;
+    }
+
+    public void tick() {
+        tick++;
+    }
+
+    public void answered(NodeInfo node, boolean stopping) {
+        Watch watch = watch(node);
+        watch.heardTick = tick;
+        watch.answered = true;
+        watch.refused = false;
+        watch.stopping |= stopping;
+    }
+
+    /** It is still given time to answer a ping or two. */
+    public void wasAlreadySilent(NodeInfo node, long ticks) {
+        watch(node).heardTick = tick - Math.min(ticks, Math.max(0, silenceTicks - LAST_CHANCE_TICKS));
+    }
+
+    public void refused(NodeInfo node) {
+        watch(node).refused = true;
+    }
+
+    /** The nodes whose rows no longer match this opinion, as they should be. */
+    public List<NodeInfo> verdicts(Collection<NodeInfo> nodes) {
+        // When most of the cluster falls silent at once, the likelier fault is here, or a stall of the whole machine.
+        long running = nodes.stream().filter(NodeInfo::isRunning).count();
+        long quiet = nodes.stream()
+                .filter(node -> node.isRunning() && silentTicks(node) > silenceTicks / 2)
+                .count();
+        int patience = quiet > 1 && 2 * quiet > running ? 3 * silenceTicks : silenceTicks;
+        List<NodeInfo> changed = new ArrayList<>();
+        for (NodeInfo node : nodes) {
+            Liveness liveness = judge(node, patience);
+            if (liveness != node.liveness()) {
+                changed.add(node.with(liveness));
+            }
+        }
+        return changed;
+    }
+
+    private Liveness judge(NodeInfo node, int patience) {
+        Watch watch = watch(node);
+        if (watch.refused || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
+            return Liveness.FENCED;
+        }
+        if (!watch.answered) {
+            return node.liveness();
+        }
+        return watch.stopping ? Liveness.STOPPING : Liveness.LIVE;
+    }
+
+    public boolean isGoneForGood(NodeInfo node) {
+        return !node.isRunning() && silentTicks(node) > graceTicks;
+    }
+
+    /** After an outage, nodes don't all come back at the same moment. */
+    public boolean mayBeStarting(NodeInfo node) {
+        return silentTicks(node) <= STRAGGLER_TICKS;
+    }
+
+    boolean heardWithin(NodeInfo node, int seconds) {
+        return silentTicks(node) <= (long) seconds * Ticks.PER_SECOND;
+    }
+
+    void started(Member member) {
+        startTicks.put(member.node(), tick);
+    }
+
+    /** A new process runs its code interpreted at first, so clients wait longer if it is handed many journals at once. */
+    public boolean isCold(NodeInfo node) {
+        return startedWithin(node.id(), COLD_SECONDS);
+    }
+
+    public boolean startedWithin(int node, int seconds) {
+        return startTicks.get(node) instanceof Long start && tick < start + (long) seconds * Ticks.PER_SECOND;
+    }
+
+    /** The node has just come back, or has shown itself unfit to lead. */
+    public void putOnProbation(int node) {
+        probations.impose(node, tick);
+    }
+
+    /** Whether it is worth moving work to the node when nothing forces a move. */
+    public boolean isTrusted(NodeInfo node) {
+        return node.takesWork() && isResponsive(node) && !probations.isSittingOut(node.id(), tick);
+    }
+
+    /** Whether it has answered lately. A node may be neither responsive nor yet fenced. */
+    public boolean isResponsive(NodeInfo node) {
+        return watch(node).answered && silentTicks(node) <= silenceTicks / 2;
+    }
+
+    private long silentTicks(NodeInfo node) {
+        return tick - watch(node).heardTick;
+    }
+
+    private Watch watch(NodeInfo node) {
+        Watch watch = watches.get(node.id());
+        if (watch == null || !watch.member.equals(node.member())) {
+            watch = new Watch(node.member(), tick);
+            watches.put(node.id(), watch);
+        }
+        return watch;
+    }
+}

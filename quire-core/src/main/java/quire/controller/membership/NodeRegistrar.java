@@ -1,0 +1,106 @@
+package quire.controller.membership;
+
+import java.util.Map;
+import java.util.TreeMap;
+import quire.controller.commit.PendingCommit;
+import quire.controller.history.HistoryGuard;
+import quire.controller.history.NodeHello;
+import quire.model.Member;
+import quire.model.Network;
+import quire.model.NodeInfo;
+import quire.protocol.ControlMessage;
+
+/** The incarnations that have asked to be registered, until the next commit. */
+public final class NodeRegistrar {
+    /** How long a node's id is kept from a process that has been refused as its duplicate. */
+    private static final int RESTART_SECONDS = 20;
+
+    private final long clusterId;
+    private final HistoryGuard history;
+    private final FailureDetector detector;
+    private final DuplicateIdDetector duplicates;
+    private final Network network;
+    private final Map<Integer, NodeHello> waiting = new TreeMap<>();
+
+    public NodeRegistrar(
+            long clusterId,
+            HistoryGuard history,
+            FailureDetector detector,
+            DuplicateIdDetector duplicates,
+            Network network) {
+        this.clusterId = clusterId;
+        this.history = history;
+        this.detector = detector;
+        this.duplicates = duplicates;
+        this.network = network;
+    }
+
+    /** Takes note of what the node knows. Returns false if it belongs to another cluster, or must start again. */
+    public boolean hear(NodeHello asking) {
+        if (asking.hello().clusterId() != 0 && asking.hello().clusterId() != clusterId) {
+            return false;
+        }
+        history.hear(asking);
+        if (history.isStranded(asking)) {
+            reject(
+                    asking,
+                    true,
+                    "this node runs on metadata that the controllers have lost, and an operator has accepted the loss;"
+                            + " start it again with the same disk, and it will catch up");
+            return false;
+        }
+        if (!history.haltedFor().isEmpty()) {
+            reject(asking, false, history.haltedFor());
+        }
+        return true;
+    }
+
+    private void reject(NodeHello asking, boolean fatal, String reason) {
+        network.reply(asking.member(), new ControlMessage.Rejection(asking.member(), fatal, reason));
+    }
+
+    public void add(NodeHello hello) {
+        waiting.put(hello.member().node(), hello);
+    }
+
+    public void decide(PendingCommit pending) {
+        waiting.values().stream()
+                .filter(hello -> !history.isStranded(hello))
+                .forEach(hello -> register(hello, pending));
+        waiting.clear();
+    }
+
+    private void register(NodeHello asking, PendingCommit pending) {
+        Member member = asking.member();
+        ControlMessage.Hello hello = asking.hello();
+        NodeInfo known = pending.topology().node(member.node());
+        if (known != null && !known.address().equals(hello.address()) && !mayReplace(known, asking)) {
+            return;
+        }
+        pending.put(new NodeInfo(
+                member,
+                hello.address(),
+                hello.rack(),
+                NodeInfo.Liveness.LIVE,
+                known == null ? NodeInfo.Duty.NORMAL : known.duty()));
+        HistoryGuard.keepLogsOf(asking, pending);
+        detector.putOnProbation(member.node());
+        if (known != null) {
+            detector.started(member);
+        }
+    }
+
+    private boolean mayReplace(NodeInfo known, NodeHello asking) {
+        if (known.isRunning()) {
+            return false;
+        }
+        if (duplicates.wasRefused(known.id(), asking.hello().address())
+                && detector.heardWithin(known, RESTART_SECONDS)) {
+            String reason = "this process was refused as a duplicate of node " + known.id() + " at " + known.address()
+                    + ", and replaces it only once that has been gone for " + RESTART_SECONDS + " s";
+            reject(asking, false, reason);
+            return false;
+        }
+        return true;
+    }
+}

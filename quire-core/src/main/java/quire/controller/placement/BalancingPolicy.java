@@ -1,0 +1,33 @@
+package quire.controller.placement;
+
+import quire.controller.commit.PendingCommit;
+import quire.controller.election.LeadershipLoad;
+import quire.model.JournalRow;
+import quire.model.Topology;
+import quire.protocol.NodeReport;
+
+/**
+ * Decides what should move because of load. Elections and repair know no more of it than this, and stay safe whatever it
+ * answers, so one policy can replace another. It only records its choices in journals' rows: {@link ReplicaMover} and
+ * {@link PreferredLeaderRestorer} carry them out.
+ */
+public interface BalancingPolicy extends LeadershipLoad {
+    /** Takes in what a node has measured. */
+    void report(int node, NodeReport report);
+
+    /** Ends a second of reports. Called before anything moves in that second. */
+    void measure(Topology topology);
+
+    /** How heavy the journal is beside the others: the average one weighs 1. */
+    double weightOf(JournalRow journal);
+
+    /**
+     * Called once a second while there are journals, after repair has had its turn.
+     *
+     * @param calm whether no journal has lately been kept from its preferred leader. Until then, loads mislead.
+     */
+    void rebalance(PendingCommit pending, boolean calm);
+
+    /** By how many steps the node's share has been reduced. Nodes remember it, and tell the next controller. */
+    int relief(int node);
+}

@@ -1,0 +1,94 @@
+package quire.controller.placement;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.commit.PendingCommit;
+import quire.controller.membership.FailureDetector;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
+
+/**
+ * Hands each journal's leadership to its {@linkplain JournalRow#home home} whenever that node can take it. So a node
+ * that restarts gets back just the journals that it led, and no other journal is touched.
+ */
+final class PreferredLeaderRestorer {
+    private static final Logger LOG = LoggerFactory.getLogger(PreferredLeaderRestorer.class);
+
+    /** A journal whose home can't lead it for this long settles where it is. */
+    private static final int PATIENCE_SECONDS = 300;
+
+    /** After a failure, clients send what they have saved up, and measured loads mislead. */
+    private static final int AFTERMATH_SECONDS = 20;
+
+    private final FailureDetector detector;
+    private final ToDoubleFunction<JournalRow> weights;
+    private final Int2IntOpenHashMap secondsAway = new Int2IntOpenHashMap();
+    private final HandoverThrottle throttle = new HandoverThrottle();
+    private int calmSeconds = AFTERMATH_SECONDS;
+
+    PreferredLeaderRestorer(FailureDetector detector, ToDoubleFunction<JournalRow> weights) {
+        this.detector = detector;
+        this.weights = weights;
+    }
+
+    void report(int node, NodeReport report) {
+        throttle.report(node, report.commits());
+    }
+
+    /** Whether no journal has lately been driven from its home. Until then, what looks uneven will mend by itself. */
+    boolean isCalm() {
+        return calmSeconds >= AFTERMATH_SECONDS;
+    }
+
+    /** Called once a second. */
+    void review(PendingCommit pending) {
+        calmSeconds = Math.min(calmSeconds + 1, AFTERMATH_SECONDS);
+        for (JournalRow row : pending.journals()) {
+            if (!row.isAway() || canGoHome(row, pending.topology())) {
+                secondsAway.remove(row.id());
+            } else if (secondsAway.addTo(row.id(), 1) < PATIENCE_SECONDS) {
+                calmSeconds = 0;
+            } else if (row.hasLeader() && row.leaving() == JournalRow.NOBODY) {
+                LOG.info(
+                        "Journal {} stays with node {}: node {} has been unable to lead it for {} s",
+                        row.id(),
+                        row.leader(),
+                        row.home(),
+                        PATIENCE_SECONDS);
+                pending.put(row.withHome(row.leader()));
+            }
+        }
+    }
+
+    /** A second's handovers. The lightest go first, to warm up a new process before the heavy ones reach it. */
+    List<Yield> handovers(Topology topology) {
+        List<JournalRow> ready = topology.journals().stream()
+                .filter(row -> row.hasLeader() && row.isAway() && canGoHome(row, topology))
+                .sorted(Comparator.comparingDouble(weights))
+                .toList();
+        Int2IntOpenHashMap room =
+                throttle.admit(ready.stream().map(JournalRow::home).collect(Collectors.toSet()), topology);
+        List<Yield> yields = new ArrayList<>();
+        for (JournalRow row : ready) {
+            if (room.addTo(row.home(), -1) > 0) {
+                yields.add(new Yield(row.id(), row.epoch(), row.home()));
+            }
+        }
+        return yields;
+    }
+
+    private boolean canGoHome(JournalRow row, Topology topology) {
+        return topology.node(row.home()) instanceof NodeInfo home
+                && detector.isTrusted(home)
+                && row.inSync().contains(home.member());
+    }
+}

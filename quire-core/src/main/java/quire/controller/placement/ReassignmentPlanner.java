@@ -1,0 +1,44 @@
+package quire.controller.placement;
+
+import java.util.ArrayList;
+import java.util.List;
+import quire.controller.commit.PendingCommit;
+import quire.controller.membership.FailureDetector;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
+
+/**
+ * Takes a second's steps in all that can wait: repair first, then returns to preferred leaders, then balancing. What can't
+ * wait, a journal without a leader, is the business of elections.
+ */
+public final class ReassignmentPlanner {
+    private final BalancingPolicy policy;
+    private final PreferredLeaderRestorer restorer;
+    private final ReplicaMover mover;
+
+    public ReassignmentPlanner(FailureDetector detector, BalancingPolicy policy) {
+        this.policy = policy;
+        this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf);
+        this.mover = new ReplicaMover(detector, policy::weightOf);
+    }
+
+    public void report(int node, NodeReport report) {
+        policy.report(node, report);
+        restorer.report(node, report);
+        mover.report(node, report);
+    }
+
+    /** Called about once a second. Returns the leaders to ask to step aside. */
+    public List<Yield> plan(PendingCommit pending) {
+        policy.measure(pending.topology());
+        List<Yield> yields = new ArrayList<>(mover.advance(pending));
+        // A share of nothing is not a number, and a node measured so would never again be found short of its own.
+        if (pending.journals().isEmpty()) {
+            return yields;
+        }
+        restorer.review(pending);
+        yields.addAll(restorer.handovers(pending.topology()));
+        policy.rebalance(pending, restorer.isCalm());
+        return yields;
+    }
+}

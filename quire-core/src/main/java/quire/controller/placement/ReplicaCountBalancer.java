@@ -1,0 +1,77 @@
+package quire.controller.placement;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/**
+ * Chooses which replicas a node that holds too few should take: a fair sample of the load, with many different partners.
+ * Journals that were made together tend to be hot together, so their order is the one thing not to go by.
+ */
+final class ReplicaCountBalancer {
+    record Move(JournalRow row, NodeInfo source) {}
+
+    private final Topology topology;
+    private final ReplicaPlacer placer;
+    private final ToDoubleFunction<JournalRow> weights;
+
+    /** How much more a node's replicas weigh than as many average ones. */
+    private final Int2DoubleOpenHashMap surplus = new Int2DoubleOpenHashMap();
+
+    ReplicaCountBalancer(Topology topology, ReplicaPlacer placer, ToDoubleFunction<JournalRow> weights) {
+        this.topology = topology;
+        this.placer = placer;
+        this.weights = weights;
+        for (JournalRow row : topology.journals()) {
+            row.replicas().stream()
+                    .filter(node -> node != row.leaving())
+                    .forEach(node -> surplus.addTo(node, weights.applyAsDouble(row) - 1));
+        }
+    }
+
+    /** The caller is to begin the move. */
+    Optional<Move> takeFor(NodeInfo target) {
+        Optional<Move> best = topology.journals().stream()
+                .flatMap(row -> movesOf(row, target))
+                .min(Comparator.comparingLong(
+                                (Move move) -> ReplicaPlacer.bunching(move.row(), move.source(), target, topology))
+                        .thenComparingInt(
+                                move -> -placer.replicasOn(move.source().id()))
+                        .thenComparingDouble(move -> drawbacks(move, target))
+                        .thenComparingInt(
+                                move -> HashCommon.murmurHash3(31 * move.row().id() + target.id())));
+        best.ifPresent(move -> {
+            surplus.addTo(move.source().id(), 1 - weights.applyAsDouble(move.row()));
+            surplus.addTo(target.id(), weights.applyAsDouble(move.row()) - 1);
+        });
+        return best;
+    }
+
+    private Stream<Move> movesOf(JournalRow row, NodeInfo target) {
+        return row.replicas().stream()
+                .filter(source -> placer.replicasOn(source) >= placer.replicasOn(target.id()) + 2)
+                .filter(_ -> !row.isMoving()
+                        && row.hasLeader()
+                        && topology.inSyncNodes(row).size() == JournalRow.COPIES)
+                .map(topology::node)
+                .filter(source -> ReplicaPlacer.mayMove(row, source, target, topology))
+                .map(source -> new Move(row, source));
+    }
+
+    /** Unevenness of load, partners that the target has already, and a handover if the source leads. */
+    private double drawbacks(Move move, NodeInfo target) {
+        int source = move.source().id();
+        double extra = weights.applyAsDouble(move.row()) - 1;
+        List<Integer> staying = move.row().replicasBut(source);
+        return extra * (surplus.get(target.id()) - surplus.get(source) + extra)
+                + placer.overlap(target.id(), staying)
+                + (source == move.row().home() ? 1 : 0);
+    }
+}

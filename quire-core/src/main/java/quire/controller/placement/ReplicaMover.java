@@ -1,0 +1,198 @@
+package quire.controller.placement;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.commit.PendingCommit;
+import quire.controller.membership.FailureDetector;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
+
+/**
+ * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,
+ * and lives in the journal's row, so any later controller can finish it.
+ */
+final class ReplicaMover {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaMover.class);
+    private static final int MOVES_PER_NODE = 4;
+
+    private final FailureDetector detector;
+    private final ToDoubleFunction<JournalRow> weights;
+    private final Map<Integer, List<Integer>> holedByNode = new HashMap<>();
+
+    ReplicaMover(FailureDetector detector, ToDoubleFunction<JournalRow> weights) {
+        this.detector = detector;
+        this.weights = weights;
+    }
+
+    void report(int node, NodeReport report) {
+        holedByNode.put(node, report.holed());
+    }
+
+    /** Returns the leaders that must step aside before their replicas can go. */
+    List<Yield> advance(PendingCommit pending) {
+        List<Yield> yields = new ArrayList<>();
+        Int2IntOpenHashMap arriving = new Int2IntOpenHashMap();
+        for (JournalRow row : pending.journals()) {
+            if (row.isMoving() && !conclude(row, pending, yields)) {
+                arriving.addTo(row.newcomer(), 1);
+            }
+        }
+        begin(pending, arriving);
+        for (NodeInfo node : pending.nodes()) {
+            boolean retired = node.duty() == NodeInfo.Duty.DECOMMISSION && !node.isRunning();
+            if (retired
+                    && pending.journals().stream()
+                            .noneMatch(row -> row.replicas().contains(node.id()))) {
+                pending.removeNode(node.id());
+            }
+        }
+        return yields;
+    }
+
+    /** Takes a move its next step, and returns whether that ended it. */
+    private boolean conclude(JournalRow row, PendingCommit pending, List<Yield> yields) {
+        int newcomer = row.newcomer();
+        Topology topology = pending.topology();
+        List<Integer> inSync = topology.inSyncNodes(row);
+        if (mustLeave(topology.node(newcomer)) && drop(newcomer, row, pending)) {
+            return true;
+        }
+        if (!inSync.contains(newcomer)) {
+            return false;
+        }
+        if (row.leader() == row.leaving()) {
+            // One that takes no work would only hand the journal straight back.
+            Stream.concat(Stream.of(newcomer), inSync.stream())
+                    .filter(id -> id != row.leader() && (topology.takesWork(id) || !topology.takesWork(row.leader())))
+                    .findFirst()
+                    .ifPresent(successor -> yields.add(new Yield(row.id(), row.epoch(), successor)));
+            return false;
+        }
+        return drop(row.leaving(), row, pending);
+    }
+
+    /** Returns false if the journal can't do without that replica yet. */
+    private boolean drop(int node, JournalRow row, PendingCommit pending) {
+        List<Member> members =
+                row.inSync().stream().filter(member -> member.node() != node).toList();
+        if (row.leader() == node
+                || members.stream().filter(pending.topology()::isRunning).count() < JournalRow.MIN_COPIES
+                || isNeededForMending(node, row, pending.topology())) {
+            return false;
+        }
+        // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
+        JournalRow rest = row.withLeader(row.leader())
+                .withReplicas(row.replicasBut(node), JournalRow.NOBODY)
+                .withInSync(members);
+        pending.put(node == row.home() && row.hasLeader() ? rest.withHome(row.leader()) : rest);
+        return true;
+    }
+
+    /** While a replica that stays has holes, only one that is no whole copy either may go, and only if two whole remain. */
+    private boolean isNeededForMending(int node, JournalRow row, Topology topology) {
+        List<Integer> inSync = topology.inSyncNodes(row);
+        List<Integer> whole = inSync.stream().filter(id -> isWhole(id, row)).toList();
+        boolean holesStay = inSync.stream().anyMatch(id -> id != node && !whole.contains(id));
+        return holesStay && (whole.contains(node) || whole.size() < JournalRow.MIN_COPIES);
+    }
+
+    /** A new controller doesn't know until the node has answered it. */
+    private boolean isWhole(int node, JournalRow row) {
+        List<Integer> holed = holedByNode.get(node);
+        return holed != null && !holed.contains(row.id());
+    }
+
+    private void begin(PendingCommit pending, Int2IntOpenHashMap arriving) {
+        ReplicaPlacer placer = new ReplicaPlacer(pending.topology());
+        List<NodeInfo> trusted =
+                pending.nodes().stream().filter(detector::isTrusted).toList();
+        for (JournalRow row : pending.journals()) {
+            if (!row.isMoving() && row.hasLeader()) {
+                evacuate(row, pending, trusted, placer, arriving);
+            }
+        }
+        evenCounts(pending, trusted, placer, arriving);
+    }
+
+    private void evacuate(
+            JournalRow row,
+            PendingCommit pending,
+            List<NodeInfo> trusted,
+            ReplicaPlacer placer,
+            Int2IntOpenHashMap arriving) {
+        // One that is down first, since it leaves the journal a copy short.
+        List<NodeInfo> sources = row.replicas().stream()
+                .map(pending.topology()::node)
+                .filter(this::mustLeave)
+                .sorted(Comparator.comparing(NodeInfo::isRunning))
+                .toList();
+        for (NodeInfo source : sources) {
+            List<Integer> staying = row.replicasBut(source.id());
+            Optional<NodeInfo> target =
+                    placer.bestBeside(staying, trusted).filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
+            if (target.isPresent()) {
+                start(row, source, target.get(), pending, placer);
+                arriving.addTo(target.get().id(), 1);
+                return;
+            }
+        }
+    }
+
+    private void evenCounts(
+            PendingCommit pending, List<NodeInfo> trusted, ReplicaPlacer placer, Int2IntOpenHashMap arriving) {
+        IntSummaryStatistics counts =
+                trusted.stream().mapToInt(node -> placer.replicasOn(node.id())).summaryStatistics();
+        ReplicaCountBalancer balancer = new ReplicaCountBalancer(pending.topology(), placer, weights);
+        List<NodeInfo> open = new ArrayList<>(trusted);
+        open.removeIf(node -> placer.replicasOn(node.id()) + 2 > counts.getMax());
+        boolean anyWaiting = false;
+        while (!open.isEmpty()) {
+            NodeInfo target = Collections.min(open, Comparator.comparingInt(node -> placer.replicasOn(node.id())));
+            anyWaiting |= arriving.get(target.id()) >= MOVES_PER_NODE;
+            // What it took beyond its share while an emptier node was busy, it would only have to pass on.
+            boolean mayTake = arriving.get(target.id()) < MOVES_PER_NODE
+                    && !(anyWaiting && placer.replicasOn(target.id()) >= counts.getAverage());
+            Optional<ReplicaCountBalancer.Move> move = mayTake ? balancer.takeFor(target) : Optional.empty();
+            if (move.isPresent()) {
+                start(move.get().row(), move.get().source(), target, pending, placer);
+                arriving.addTo(target.id(), 1);
+            } else {
+                open.remove(target);
+            }
+        }
+    }
+
+    private void start(JournalRow row, NodeInfo source, NodeInfo target, PendingCommit pending, ReplicaPlacer placer) {
+        LOG.info(
+                "Journal {} (weight {}) moves a replica from node {}, which {}, to node {}, which holds {}",
+                row.id(),
+                Math.round(10 * weights.applyAsDouble(row)) / 10.0,
+                source.id(),
+                mustLeave(source) ? "is gone or going" : "holds " + placer.replicasOn(source.id()),
+                target.id(),
+                placer.replicasOn(target.id()));
+        JournalRow moving = row.withMove(source.id(), target.id());
+        placer.replace(row, moving);
+        pending.put(moving);
+    }
+
+    private boolean mustLeave(@Nullable NodeInfo node) {
+        return node == null || node.duty() == NodeInfo.Duty.DECOMMISSION || detector.isGoneForGood(node);
+    }
+}

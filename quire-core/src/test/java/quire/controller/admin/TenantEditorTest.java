@@ -1,0 +1,205 @@
+package quire.controller.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.controller.commit.PendingCommit;
+import quire.model.Address;
+import quire.model.AdminCommand;
+import quire.model.AdminResult.Code;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.CatalogImage;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
+import quire.model.Login;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.model.Tenants;
+import quire.model.Topic;
+
+class TenantEditorTest {
+    private static final Tenant ACME = new Tenant("acme", List.of(new Login("acme", "one")), Map.of());
+
+    private final ClusterState state = new ClusterState();
+    private final Random salts = new Random(1);
+
+    TenantEditorTest() {
+        apply(IntStream.rangeClosed(1, 3)
+                .<Change>mapToObj(id -> new Change.PutNode(new NodeInfo(
+                        new Member(id, 1, 1),
+                        new Address("host", id),
+                        "",
+                        NodeInfo.Liveness.LIVE,
+                        NodeInfo.Duty.NORMAL)))
+                .toList());
+    }
+
+    /** All in one commit, which travels as bytes. */
+    private List<Code> commit(AdminCommand... commands) {
+        var pending = new PendingCommit(state.topology());
+        var topics = new CatalogEditor(state.catalog(), pending, nodes -> 1500 * nodes, _ -> {});
+        var tenants = new TenantEditor(state.catalog().tenants(), topics, pending);
+        List<Code> codes = new ArrayList<>();
+        for (AdminCommand command : commands) {
+            var bytes = new ByteWriter();
+            AdminCommand.write(command, bytes);
+            AdminCommand sent = AdminCommand.read(new ByteReader(bytes.toArray()));
+            codes.add((sent instanceof TenantCommand about
+                            ? tenants.execute(about)
+                            : tenants.createTopic((AdminCommand.CreateTopic) sent, 0))
+                    .code());
+        }
+        apply(pending.changes());
+        return codes;
+    }
+
+    private void apply(List<Change> changes) {
+        state.apply(ChangeSet.decode(new ChangeSet(state.version() + 1, changes).encode()), ClusterState.Observer.NONE);
+    }
+
+    private AdminCommand creation(Tenant tenant) {
+        return new TenantCommand.Create(tenant, salts.nextLong());
+    }
+
+    private long idOfAcme() {
+        return state.catalog().tenants().idOf("acme").value();
+    }
+
+    private static AdminCommand topicAskedBy(long tenantId) {
+        return new AdminCommand.CreateTopic("acme.late", 1, Map.of(), 1, tenantId);
+    }
+
+    private static AdminCommand topic(String name, int partitions) {
+        return new AdminCommand.CreateTopic(name, partitions, Map.of(), 1);
+    }
+
+    @Test
+    void aRepeatedCreationSucceedsButAnotherPasswordDoesNotTakeTheTenantOver() {
+        var usurper = creation(ACME.with(new Login("acme", "two")));
+        assertThat(commit(creation(ACME), creation(ACME), usurper))
+                .containsExactly(Code.OK, Code.OK, Code.ALREADY_EXISTS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"operator", "a.b", "", "__consumer_offsets"})
+    void namesThatMeanSomethingElseAreRefused(String name) {
+        assertThat(commit(creation(new Tenant(name, List.of(), Map.of())))).containsExactly(Code.INVALID);
+    }
+
+    @Test
+    void thePartitionQuotaCountsWhatTheSameCommitHasCreated() {
+        commit(creation(ACME), new TenantCommand.SetQuotas("acme", Map.of(Quota.PARTITIONS, 10L)), topic("acme.a", 4));
+
+        assertThat(commit(topic("acme.b", 4), topic("acme.c", 4), topic("acme.d", 2), topic("other.a", 2000)))
+                .containsExactly(Code.OK, Code.OVER_QUOTA, Code.OK, Code.OK);
+    }
+
+    @Test
+    void aTenantsOwnQuotaBeatsTheOperatorsDefaultWhichBeatsTheBuiltInOne() {
+        Tenants tenants = state.catalog().tenants();
+        commit(creation(ACME));
+        assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(Quota.GROUPS.builtIn());
+        assertThat(tenants.limit("other", Quota.GROUPS)).isEqualTo(Quota.UNLIMITED);
+
+        commit(
+                new TenantCommand.SetQuotas(Tenant.DEFAULTS, Map.of(Quota.GROUPS, 5L)),
+                new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, 7L)));
+        assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(7);
+
+        commit(new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, -1L)));
+        assertThat(tenants.limit("acme", Quota.GROUPS)).isEqualTo(5);
+    }
+
+    @Test
+    void revokingTheLastLoginLiftsNoQuota() {
+        commit(creation(ACME));
+        commit(new TenantCommand.Revoke("acme"));
+        commit(new TenantCommand.SetQuotas("acme", Map.of(Quota.GROUPS, 7L)));
+
+        assertThat(commit(topic("acme.huge", (int) Quota.PARTITIONS.builtIn() + 1)))
+                .containsExactly(Code.OVER_QUOTA);
+    }
+
+    @Test
+    void aDeletedTenantCreatesNoTopicEvenOnceItsNameIsTakenAgain() {
+        commit(creation(ACME));
+        long first = idOfAcme();
+
+        assertThat(commit(new TenantCommand.Delete("acme", true), topicAskedBy(first)))
+                .containsExactly(Code.OK, Code.NOT_FOUND);
+        assertThat(commit(topicAskedBy(first))).containsExactly(Code.NOT_FOUND);
+        assertThat(commit(creation(ACME), topicAskedBy(first))).containsExactly(Code.OK, Code.NOT_FOUND);
+        assertThat(commit(topicAskedBy(idOfAcme()))).containsExactly(Code.OK);
+    }
+
+    @Test
+    void aTenantOwnsWhatItsNameHadBeforeItButNothingOfADeletedTenant() {
+        Tenants tenants = state.catalog().tenants();
+        commit(topic("acme.a", 1));
+        long beforeAnyRow = idOfAcme();
+        commit(creation(ACME));
+        long first = idOfAcme();
+        commit(new TenantCommand.Revoke("acme"), new TenantCommand.SetQuotas("acme", Map.of()));
+        assertThat(List.of(beforeAnyRow, first)).doesNotHaveDuplicates().allMatch(tenants.idOf("acme")::owns);
+
+        commit(new TenantCommand.Delete("acme", true), creation(ACME));
+        assertThat(List.of(beforeAnyRow, first)).noneMatch(tenants.idOf("acme")::owns);
+    }
+
+    @Test
+    void aDeletionIsRememberedEvenIfTheTenantHadNoRowAndEvenByANodeThatJumpsAhead() {
+        commit(topic("acme.a", 1));
+        long deleted = idOfAcme();
+        commit(new TenantCommand.Delete("acme", true));
+
+        var lagging = new ClusterState();
+        var rows = CatalogImage.EMPTY.rowsWith(CatalogImage.of(state.catalog()).beyond(List.of()));
+        lagging.advanceTo(state.outline(), rows.orElseThrow(), ClusterState.Observer.NONE);
+
+        assertThat(lagging.catalog().tenants().idOf("acme").owns(deleted)).isFalse();
+        assertThat(lagging.catalog().tenants().all()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatJumpsAheadNeverShowsATenantItsNamesakesTopic() {
+        commit(creation(ACME));
+        var lagging = new ClusterState();
+        lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
+        commit(new TenantCommand.Delete("acme", true), creation(ACME), topic("acme.a", 1));
+
+        List<Long> idsBesideTheTopic = new ArrayList<>();
+        lagging.advanceTo(
+                state.snapshot(),
+                (_, _) -> idsBesideTheTopic.add(
+                        lagging.catalog().tenants().idOf("acme").value()));
+
+        assertThat(idsBesideTheTopic).containsExactly(idOfAcme());
+    }
+
+    @Test
+    void aTenantGoesOnlyWithItsTopicsAndANodeThatJumpsAheadForgetsItsLogin() {
+        commit(creation(ACME), topic("acme.a", 1), topic("acme2.a", 1));
+        var lagging = new ClusterState();
+        lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
+        assertThat(lagging.catalog().tenants().login("acme")).isNotNull();
+
+        assertThat(commit(new TenantCommand.Delete("acme", false), new TenantCommand.Delete("acme", true)))
+                .containsExactly(Code.INVALID, Code.OK);
+        lagging.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
+
+        assertThat(lagging.catalog().tenants().login("acme")).isNull();
+        assertThat(lagging.catalog().topics()).extracting(Topic::name).containsExactly("acme2.a");
+    }
+}

@@ -1,0 +1,84 @@
+package quire.controller.placement;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quire.controller.commit.PendingCommit;
+import quire.model.Address;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+import quire.protocol.NodeReport.Commits;
+
+/** Node 1 has restarted, and is the home of two journals that node 2 leads meanwhile. */
+class HandoverThrottleTest {
+    private static final int RETURNED = 1;
+    private static final int USUAL_MILLIS = 20;
+
+    private final HandoverThrottle throttle = new HandoverThrottle();
+    private final PendingCommit pending = new PendingCommit(new Topology(new TreeMap<>(), List.of()));
+
+    HandoverThrottleTest() {
+        members(1, 2, 3)
+                .forEach(member -> pending.put(new NodeInfo(
+                        member, new Address("host", member.node()), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)));
+        for (int id = 0; id < 2; id++) {
+            pending.put(new JournalRow(id, 1, 1, 2, List.of(1, 2, 3), members(1, 2, 3), JournalRow.NOBODY, 0));
+        }
+    }
+
+    @Test
+    void aNodeLeadsNothingUntilItHasCaughtUpOnEverythingAndThenBeginsWithOneJournal() {
+        pending.put(journal(1).withInSync(members(2, 3)));
+        assertEquals(List.of(0, 0, 0), admittedEachSecond(3, USUAL_MILLIS));
+
+        pending.put(journal(1).withInSync(members(1, 2, 3)));
+        assertEquals(List.of(1), admittedEachSecond(1, USUAL_MILLIS));
+
+        pending.put(journal(0).withLeader(RETURNED));
+        assertEquals(List.of(2), admittedEachSecond(1, USUAL_MILLIS));
+    }
+
+    @Test
+    void oneReplicaThatNeverCatchesUpDoesNotKeepItsNodeIdle() {
+        pending.put(journal(1).withInSync(members(2, 3)));
+
+        int patience = HandoverThrottle.CATCH_UP_PATIENCE_SECONDS;
+        assertEquals(Collections.nCopies(patience, 0), admittedEachSecond(patience, USUAL_MILLIS));
+        assertEquals(List.of(1), admittedEachSecond(1, USUAL_MILLIS));
+    }
+
+    @Test
+    void aNodeThatCommitsLateGetsItsJournalsSlowlyUntilItKeepsUp() {
+        pending.put(journal(0).withLeader(RETURNED));
+
+        assertEquals(List.of(0, 0, 0, 0, 1, 0), admittedEachSecond(6, 3 * USUAL_MILLIS));
+        assertEquals(List.of(2, 2), admittedEachSecond(2, USUAL_MILLIS + 5));
+    }
+
+    private List<Integer> admittedEachSecond(int seconds, int commitMillis) {
+        return IntStream.range(0, seconds)
+                .mapToObj(_ -> {
+                    for (int node = 1; node <= 3; node++) {
+                        throttle.report(
+                                node, new Commits(1000, 1_000_000L * (node == RETURNED ? commitMillis : USUAL_MILLIS)));
+                    }
+                    return throttle.admit(Set.of(RETURNED), pending.topology()).get(RETURNED);
+                })
+                .toList();
+    }
+
+    private JournalRow journal(int id) {
+        return pending.topology().journal(id);
+    }
+
+    private static List<Member> members(int... nodes) {
+        return IntStream.of(nodes).mapToObj(node -> new Member(node, 1, 1)).toList();
+    }
+}
