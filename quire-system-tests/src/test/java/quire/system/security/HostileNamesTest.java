@@ -32,6 +32,7 @@ import org.junit.jupiter.api.TestInstance;
 import quire.security.ClientLogin;
 import quire.security.Pem;
 import quire.system.Directories;
+import quire.system.SecureCluster;
 
 /** A tenant's strings are data: they can't forge, evade or flood the audit log, or act on an operator's terminal. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

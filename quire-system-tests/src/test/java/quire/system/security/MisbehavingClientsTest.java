@@ -21,6 +21,7 @@ import quire.cli.LocalCluster;
 import quire.cli.LocalNode;
 import quire.system.Await;
 import quire.system.Directories;
+import quire.system.SecureCluster;
 import quire.system.hostile.HostileTenant;
 import quire.system.hostile.Misdeed;
 import quire.system.hostile.StrangerAttack;

@@ -25,6 +25,7 @@ import quire.security.Tls;
 import quire.system.Await;
 import quire.system.Distribution;
 import quire.system.Processes;
+import quire.system.SecureCluster;
 
 class NodeCertificatesTest {
     private static final Duration PATIENCE = Duration.ofSeconds(90);

@@ -30,6 +30,7 @@ import quire.system.Await;
 import quire.system.Directories;
 import quire.system.Distribution;
 import quire.system.Processes;
+import quire.system.SecureCluster;
 
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class SecureClusterTest {

@@ -33,6 +33,7 @@ import quire.security.ClientLogin;
 import quire.security.Pem;
 import quire.system.Await;
 import quire.system.Directories;
+import quire.system.SecureCluster;
 import quire.system.hostile.BareTls;
 import quire.system.hostile.StrangerAttack;
 import quire.system.hostile.StrangerFlood;

@@ -1,7 +1,6 @@
-package quire.system.security;
+package quire.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.net.URI;
@@ -24,30 +23,32 @@ import quire.cli.LocalNode;
 import quire.security.ClientLogin;
 import quire.security.Pem;
 import quire.security.Secrets;
-import quire.system.Distribution;
-import quire.system.PortBlock;
-import quire.system.Processes;
 
 /** What {@code quire cluster up --secure} starts, and ways to talk to it. */
-final class SecureCluster implements AutoCloseable {
-    final Path dir;
-    final LocalLayout layout;
-    final String printed;
+public final class SecureCluster implements AutoCloseable {
+    public final Path dir;
+    public final LocalLayout layout;
+    public final String printed;
     private final PortBlock ports = PortBlock.reserve();
 
-    SecureCluster(Path dir) {
+    /** @param settings each as {@code key=value} */
+    public SecureCluster(Path dir, String... settings) {
         this.dir = dir;
-        printed = Distribution.run("cluster", "up", "--secure", "--dir", dir.toString(), "--port", "" + ports.first())
-                .checked();
+        List<String> up = new ArrayList<>(
+                List.of("cluster", "up", "--secure", "--dir", dir.toString(), "--port", "" + ports.first()));
+        for (String setting : settings) {
+            up.addAll(List.of("--set", setting));
+        }
+        printed = Distribution.run(up.toArray(String[]::new)).checked();
         layout = LocalLayout.read(dir).orElseThrow();
     }
 
-    Path authorities() {
+    public Path authorities() {
         return dir.resolve("security").resolve(Secrets.AUTHORITIES);
     }
 
     /** As the operator. */
-    Processes.Result quire(String input, String... arguments) {
+    public Processes.Result quire(String input, String... arguments) {
         List<String> command = new ArrayList<>(List.of(arguments));
         command.addAll(List.of(
                 "--bootstrap",
@@ -57,7 +58,7 @@ final class SecureCluster implements AutoCloseable {
         return Processes.run(input, Distribution.command(command));
     }
 
-    ClientLogin operator() throws IOException {
+    public ClientLogin operator() throws IOException {
         return ClientLogin.fromJava(Map.of(
                         "sasl.jaas.config",
                         Files.readString(dir.resolve("client.properties")),
@@ -67,7 +68,7 @@ final class SecureCluster implements AutoCloseable {
     }
 
     /** Returns once every node knows of it. */
-    ClientLogin createTenant(String name) throws IOException {
+    public ClientLogin createTenant(String name) throws IOException {
         String password = quire("", "tenant", "create", name)
                 .checked()
                 .lines()
@@ -76,19 +77,20 @@ final class SecureCluster implements AutoCloseable {
                 .orElseThrow()
                 .substring("Password: ".length());
         for (int node : layout.ids()) {
-            assertThat(get(node, "api/tenant?name=" + name, operator()).statusCode())
-                    .isEqualTo(200);
+            if (get(node, "api/tenant?name=" + name, operator()).statusCode() != 200) {
+                throw new IllegalStateException("node " + node + " doesn't know the tenant " + name);
+            }
         }
         return new ClientLogin(name, password, authorities());
     }
 
-    Map<String, Object> settings(ClientLogin login) {
+    public Map<String, Object> settings(ClientLogin login) {
         Map<String, Object> settings = new HashMap<>(login.forJava());
         settings.put("bootstrap.servers", layout.bootstrap());
         return settings;
     }
 
-    HttpResponse<String> get(int node, String path, @Nullable ClientLogin login) throws IOException {
+    public HttpResponse<String> get(int node, String path, @Nullable ClientLogin login) throws IOException {
         var request = HttpRequest.newBuilder(
                 URI.create("https://127.0.0.1:" + layout.address(node).httpPort() + "/" + path));
         if (login != null) {
@@ -107,7 +109,7 @@ final class SecureCluster implements AutoCloseable {
         }
     }
 
-    String logs() {
+    public String logs() {
         return LocalCluster.open(dir).nodes().stream().map(LocalNode::log).collect(Collectors.joining());
     }
 
