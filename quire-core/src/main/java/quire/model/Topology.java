@@ -49,8 +49,8 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
                     : "one of nodes " + others + " to run and catch up, since a write needs two copies";
         }
         if (row.isUnverified()) {
-            return "two logs to compare, since the controllers have lost metadata: start every node that is down, and if no second"
-                    + " copy turns up, see `quire journal accept-loss`";
+            return "its logs to be compared, since the controllers have lost metadata: start every node that is down, with an"
+                    + " empty disk if its own is lost, and if it still waits, see `quire journal accept-loss`";
         }
         List<Integer> members = row.inSync().stream().map(Member::node).sorted().toList();
         List<Integer> down = members.stream()

@@ -7,6 +7,7 @@ import quire.broker.Host;
 import quire.model.Bookmark;
 import quire.model.ClusterState;
 import quire.model.Lineage;
+import quire.model.Member;
 import quire.model.Topic;
 import quire.protocol.NodeHistory;
 import quire.storage.Replica;
@@ -16,13 +17,16 @@ import quire.storage.Store;
 final class LocalHistory {
     private static final Logger LOG = LoggerFactory.getLogger(LocalHistory.class);
 
+    private final Member self;
     private final ClusterState cluster;
     private final Store store;
     private final Host host;
     private final long highestTopicNumber;
     private Bookmark onDisk;
+    private boolean hasRegistered;
 
-    LocalHistory(ClusterState cluster, Store store, Host host) {
+    LocalHistory(Member self, ClusterState cluster, Store store, Host host) {
+        this.self = self;
         this.cluster = cluster;
         this.store = store;
         this.host = host;
@@ -35,11 +39,14 @@ final class LocalHistory {
     }
 
     NodeHistory describe() {
-        List<NodeHistory.HeldLog> logs = store.journals().stream()
+        return new NodeHistory(onDisk, cluster.bookmark(), heldLogs(), highestTopicNumber);
+    }
+
+    private List<NodeHistory.HeldLog> heldLogs() {
+        return store.journals().stream()
                 .filter(journal -> store.replica(journal).end() > 0)
                 .map(this::logOf)
                 .toList();
-        return new NodeHistory(onDisk, cluster.bookmark(), logs, highestTopicNumber);
     }
 
     private NodeHistory.HeldLog logOf(int journal) {
@@ -49,21 +56,33 @@ final class LocalHistory {
 
     /** Called whenever the metadata of a registered node advances, before its journals hear of that. */
     void advanced() {
-        if (!cluster.includes(onDisk)) {
-            Lineage.Era era = cluster.lineage().era();
-            List<Integer> forked = era.forkedJournals().stream()
-                    .filter(store.journals()::contains)
-                    .toList();
+        if (!hasRegistered) {
+            hasRegistered = true;
+            leaveLostHistory();
+            onDisk = Bookmark.NONE;
+        }
+        host.saveBookmark(cluster.clusterId(), cluster.bookmark());
+    }
+
+    private void leaveLostHistory() {
+        boolean knewMore = !cluster.includes(onDisk);
+        if (knewMore) {
             LOG.warn(
                     "This node knew metadata, up to version {}, that the controllers have lost, and an operator has accepted"
-                            + " the loss. It takes theirs, and deletes the messages of topics that they don't know.{}",
-                    onDisk.version(),
-                    forked.isEmpty()
-                            ? ""
-                            : " It copies journals " + forked + " afresh, since they went on without it.");
+                            + " the loss. It takes theirs, and deletes the messages of topics that they don't know.",
+                    onDisk.version());
+        }
+        // The bookmark isn't flushed, so it can show neither that a log is sound nor that it has yet to be dropped.
+        Lineage.Era era = cluster.lineage().era();
+        List<Integer> forked = heldLogs().stream()
+                .filter(log -> era.forkedJournals().contains(log.journal()) && log.lastEpoch() < era.number())
+                .map(NodeHistory.HeldLog::journal)
+                .filter(journal ->
+                        knewMore || !cluster.topology().journal(journal).hasDiskOf(self))
+                .toList();
+        if (!forked.isEmpty()) {
+            LOG.warn("This node copies journals {} afresh, since they went on without it from lost metadata", forked);
             forked.forEach(store::drop);
         }
-        onDisk = Bookmark.NONE;
-        host.saveBookmark(cluster.clusterId(), cluster.bookmark());
     }
 }

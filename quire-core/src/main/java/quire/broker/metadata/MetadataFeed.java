@@ -44,7 +44,7 @@ public final class MetadataFeed {
         this.topics = topics;
         this.onAdvance = onAdvance;
         this.cache = new CatalogCache(node);
-        this.history = new LocalHistory(cluster, node.store(), node.host());
+        this.history = new LocalHistory(node.self(), cluster, node.store(), node.host());
         this.saved = CatalogImage.decode(node.host().savedCatalog());
     }
 

@@ -29,6 +29,7 @@ import quire.model.Topology;
  */
 final class LogComparisonElection {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparisonElection.class);
+    private static final int ROLL_CALL_SECONDS = 3;
 
     private record Answer(Member from, ReportLog log) {}
 
@@ -90,19 +91,24 @@ final class LogComparisonElection {
     }
 
     /**
-     * Nobody knows who was last in sync, but it was two of the three replicas, so one of any two logs is complete. A single log
-     * will do if it was in sync when last heard of, and no node is left to hear from.
+     * Nobody knows who was last in sync, but it was two of the replicas, so a complete log is here once all but one have
+     * answered. Two logs alone prove nothing, since both may be on nodes that the journal has left. A single log will do if
+     * it was in sync when last heard of, and no node is left to hear from.
      */
     private Optional<JournalRow> electUnverified(JournalRow row, List<Answer> answers, Topology topology) {
         List<NodeInfo> absent = topology.nodes().values().stream()
                 .filter(node -> !node.isRunning())
                 .toList();
-        if (mayYetHearMore(row, answers, topology) || absent.stream().anyMatch(detector::mayBeStarting)) {
+        // Nodes that the table has never heard of need a moment to speak up too.
+        boolean isEarly = answers.stream()
+                .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
+        if (isEarly || mayYetHearMore(row, answers, topology) || absent.stream().anyMatch(detector::mayBeStarting)) {
             return Optional.empty();
         }
         List<Answer> logs =
                 answers.stream().filter(answer -> answer.log().end() > 0).toList();
-        boolean enough = logs.size() >= JournalRow.MIN_COPIES
+        int silent = row.replicas().size() - answers.size();
+        boolean enough = (logs.size() >= JournalRow.MIN_COPIES && silent < JournalRow.MIN_COPIES)
                 || (absent.isEmpty() && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
         return enough ? Optional.of(crown(Collections.max(logs, BY_LENGTH), settled(row, answers))) : Optional.empty();
     }

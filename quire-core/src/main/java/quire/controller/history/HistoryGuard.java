@@ -11,12 +11,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
 import quire.controller.commit.Quorum;
+import quire.model.Address;
 import quire.model.Change;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Lineage;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.protocol.ControlMessage;
 import quire.protocol.NodeHistory;
 
 /**
@@ -112,7 +114,6 @@ public final class HistoryGuard {
 
     /** Every tenure leaves room for a history that may have been lost unnoticed, but for the one that founds the cluster. */
     public Change beginTenure() {
-
         long nextTopicNumber = histories()
                 .mapToLong(history -> history.highestTopicNumber() + 1)
                 .reduce(state.catalog().nextTopicNumber(), Math::max);
@@ -141,22 +142,27 @@ public final class HistoryGuard {
                 era);
         pending.add(beginTenure());
         pending.add(new Change.BeginEra(new Lineage.Era(era, term, forked)));
-        pending.journals().forEach(row -> pending.put(row.unverified(era)));
-        for (NodeInfo node : pending.nodes()) {
-            pending.put(new NodeInfo(
-                    node.member().withoutIncarnation(),
-                    node.address(),
-                    node.rack(),
-                    NodeInfo.Liveness.FENCED,
-                    node.duty()));
+        for (JournalRow row : pending.journals()) {
+            // Whoever is left out of a forked journal's set copies it afresh.
+            pending.put((forked.contains(row.id()) ? row.withInSync(survivors(row)) : row).unverified(era));
         }
+        for (NodeInfo node : pending.nodes()) {
+            pending.put(awaited(node.member(), node.address(), node.rack(), node.duty()));
+        }
+        keepHeardLogs(pending);
+    }
+
+    private static NodeInfo awaited(Member member, Address address, String rack, NodeInfo.Duty duty) {
+        return new NodeInfo(member.withoutIncarnation(), address, rack, NodeInfo.Liveness.FENCED, duty);
     }
 
     /** Its epochs may then have been used in both histories, so the witnesses' logs can't be compared with the others. */
     private boolean hasGoneOn(JournalRow row) {
-        return !witnesses.isEmpty()
-                && row.hasLeader()
-                && row.inSync().stream().filter(this::runsOnThisHistory).count() >= JournalRow.MIN_COPIES;
+        return !witnesses.isEmpty() && row.hasLeader() && survivors(row).size() >= JournalRow.MIN_COPIES;
+    }
+
+    private List<Member> survivors(JournalRow row) {
+        return row.inSync().stream().filter(this::runsOnThisHistory).toList();
     }
 
     private boolean runsOnThisHistory(Member member) {
@@ -165,13 +171,25 @@ public final class HistoryGuard {
                 && hello.member().equals(member);
     }
 
-    /** Replicas may have moved in the lost history, and a node drops the logs that the table doesn't give it. */
-    public static void keepLogsOf(NodeHello registered, PendingCommit pending) {
-        int node = registered.member().node();
-        for (NodeHistory.HeldLog log : registered.hello().history().logs()) {
+    /**
+     * Replicas may have moved in the lost history, and a node drops the logs that the table doesn't give it. Nodes that
+     * aren't registered count too: one that has been told to start again may hold the only current log.
+     */
+    public void keepHeardLogs(PendingCommit pending) {
+        if (pending.topology().journals().stream().anyMatch(JournalRow::isUnverified)) {
+            heard.values().forEach(holder -> keepLogsOf(holder.member(), holder.hello(), pending));
+        }
+    }
+
+    private static void keepLogsOf(Member holder, ControlMessage.Hello hello, PendingCommit pending) {
+        int node = holder.node();
+        for (NodeHistory.HeldLog log : hello.history().logs()) {
             JournalRow row =
                     pending.hasJournal(log.journal()) ? pending.topology().journal(log.journal()) : null;
             if (row != null && row.isUnverified() && !row.replicas().contains(node)) {
+                if (pending.topology().node(node) == null) {
+                    pending.put(awaited(holder, hello.address(), hello.rack(), NodeInfo.Duty.NORMAL));
+                }
                 pending.put(row.withReplicas(
                         Stream.concat(row.replicas().stream(), Stream.of(node)).toList(), JournalRow.NOBODY));
             }

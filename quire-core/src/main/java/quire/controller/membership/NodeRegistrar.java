@@ -68,6 +68,7 @@ public final class NodeRegistrar {
                 .filter(hello -> !history.isStranded(hello))
                 .forEach(hello -> register(hello, pending));
         waiting.clear();
+        history.keepHeardLogs(pending);
     }
 
     private void register(NodeHello asking, PendingCommit pending) {
@@ -83,7 +84,6 @@ public final class NodeRegistrar {
                 hello.rack(),
                 NodeInfo.Liveness.LIVE,
                 known == null ? NodeInfo.Duty.NORMAL : known.duty()));
-        HistoryGuard.keepLogsOf(asking, pending);
         detector.putOnProbation(member.node());
         if (known != null) {
             detector.started(member);

@@ -24,15 +24,19 @@ class CatalogCacheTest {
     private final SimulatedNode node = cluster.node(3);
 
     @Test
-    void aRestartPullsNoMoreForAThousandTopicsThanForTen() {
+    void aRestartPullsNoMoreForTenThousandTopicsThanForTen() {
         createTopics(cluster, "few", 10);
         long few = bytesPulledByARestart(node);
         long fewByTheController = bytesPulledByARestart(cluster.activeController());
 
-        createTopics(cluster, "many", 1000);
+        createTopics(cluster, "many", 10_000);
+        long many = bytesPulledByARestart(node);
+        long manyByTheController = bytesPulledByARestart(cluster.activeController());
 
-        assertThat(bytesPulledByARestart(node)).isLessThan(few * 5 / 4);
-        assertThat(bytesPulledByARestart(cluster.activeController())).isLessThan(fewByTheController * 5 / 4);
+        assertThat(many).isLessThan(few * 17 / 16);
+        assertThat(manyByTheController).isLessThan(fewByTheController * 17 / 16);
+        // The controller's node also takes in the commits of the failover that it caused.
+        assertThat(manyByTheController).isLessThan(many * 5 / 4);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.AdminCommand;
@@ -136,6 +137,38 @@ class LostMetadataTest {
         assertThat(orders.consumeAll()).containsExactly("moved");
     }
 
+    /** The controllers' machines go back as a whole, so they hold stale logs of a journal that has since left them. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+    void staleLogsDoNotWinWhileAJournalsRealHoldersAreBeingStartedAgain(boolean holdersAreNew, boolean quorumKnows) {
+        cluster = SimulatedCluster.withNodes(holdersAreNew ? 3 : 6).start();
+        List<SimulatedNode> controllers = List.copyOf(cluster.nodes().subList(0, 3));
+        SimulatedPartition orders = cluster.createPartitionOn("orders", Map.of(), controllers);
+        Runnable rollBack = backUpControllersWithTheirStores();
+        while (cluster.nodes().size() < 6) {
+            cluster.addNode();
+        }
+        cluster.healAndSettle();
+        controllers.forEach(node -> node.setDuty(NodeInfo.Duty.DECOMMISSION));
+        cluster.runUntil(() -> orders.row().replicas().stream().allMatch(id -> id >= 3), ofSeconds(60));
+        orders.produce("moved").awaitAcknowledged();
+        rollBack.run();
+        cluster.runFor(ofSeconds(5));
+        if (quorumKnows) {
+            cluster.acceptLossInQuorum();
+        }
+        controllers.forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(5));
+        if (!quorumKnows) {
+            cluster.acceptLossAtController();
+        }
+        cluster.runFor(ofSeconds(30));
+        assertThat(cluster.node(5).lastWords()).contains("start it again");
+        settle();
+
+        assertThat(orders.consumeAll()).containsExactly("moved");
+    }
+
     @Test
     void aJournalThatIsMadeAgainTakesNothingFromTheLostOneWithItsId() {
         Runnable rollBack = cluster.backUpControllers();
@@ -179,6 +212,33 @@ class LostMetadataTest {
         assertThat(fresh)
                 .allSatisfy(partition -> assertThat(partition.consumeAll()).isEmpty());
         kept.forEach(partition -> partition.produce("again").awaitAcknowledged());
+    }
+
+    /** A power cut may take the bookmark, or leave it and take the record that the replica was dropped. */
+    @Test
+    void aReplicaThatTheOthersWentOnWithoutIsCopiedAfreshThoughItsBookmarkIsGone() {
+        SimulatedNode absent = cluster.node(3);
+        SimulatedPartition orders =
+                cluster.createPartitionOn("orders", Map.of(), List.of(cluster.node(0), cluster.node(1), absent));
+        Runnable rollBack = backUpControllersWithTheirStores();
+        for (int failover = 0; failover < 4; failover++) {
+            orders.leader().restart();
+            cluster.healAndSettle();
+        }
+        orders.produce("lost").awaitAcknowledged();
+        cluster.nodes().subList(3, 5).forEach(SimulatedNode::kill);
+        absent.loseBookmark();
+        rollBack.run();
+        cluster.nodes().subList(0, 3).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(15));
+        orders.produce("written since").awaitAcknowledged();
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        cluster.acceptLossAtController();
+        settle();
+
+        assertThat(orders.consumeAll()).containsExactly("written since");
     }
 
     @Test
