@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
 import quire.bench.load.Generator;
-import quire.bench.load.Layout;
 import quire.bench.load.Workload;
 import quire.bench.report.Report;
 import quire.bench.report.Trial;
@@ -45,7 +44,7 @@ public final class Bench {
     public static Report run(BenchOptions options, Progress progress) {
         options.validate();
         Workload workload = options.workload;
-        var layout = new Layout(workload);
+        var layout = options.layout();
         try (var network = new Network("bench-control", 1)) {
             var cluster = new Cluster(
                     new Caller(network.nextLoop(), workload.credentials().shared(), options.patience),
@@ -65,6 +64,10 @@ public final class Bench {
                 double readySeconds = secondsSince(start);
                 progress.note("created %d new topics in %s s; %d partitions ready after %s s"
                         .formatted(created, createSeconds, generator.partitions(), readySeconds));
+                int connections = generator.connections();
+                if (workload.ownConnections || workload.hotPeriod != null) {
+                    progress.note(connections + " connections, not counting stock clients' and those for lookups");
+                }
                 double touchAllSeconds = options.touchAll ? bench.touchAll() : 0;
                 sideLoads.prepare(options.sideLoads);
                 return bench.measure(
@@ -73,7 +76,7 @@ public final class Bench {
                                 nodes.size(),
                                 generator.partitions(),
                                 created,
-                                generator.connections(),
+                                connections,
                                 createSeconds,
                                 readySeconds,
                                 touchAllSeconds));

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import quire.bench.load.Layout;
 import quire.bench.load.Span;
 import quire.bench.load.Workload;
 import quire.bench.side.SideOptions;
@@ -104,6 +105,13 @@ public final class BenchOptions {
         Workload.require(
                 duration.toSeconds() > 0 && probe.toSeconds() > 0, "--duration and --probe must be at least 1s");
         Workload.require(startRate > 0, "--start-rate must be positive");
+        Workload.require(rate != null || workload.hotPeriod == null, "--hot-period needs --rate");
+        // It refuses a hot set that has too few tenants to move to.
+        layout();
+    }
+
+    Layout layout() {
+        return new Layout(workload, duration);
     }
 
     Map<String, String> describe() {

@@ -52,6 +52,17 @@ class BenchTest {
     }
 
     @Test
+    void everyMessageIsVerifiedWhileTheHotSetMovesAmongTenantsOnTheirOwnConnections() {
+        Report report = run(() -> {}, "--topic=turns", "--hot-period=1s", "--hot-crowd=8", "--own-connections");
+
+        assertThat(report.clean()).as(report.summary()).isTrue();
+        assertThat(report.result().hot().ackMs().count()).isBetween(1_700L, 2_200L);
+        assertThat(report.result().quiet().ackMs().count()).isBetween(25L, 100L);
+        // 36 tenants aren't on the stock client. Each has a producer and a consumer for one to three leaders.
+        assertThat(report.setup().connections()).isBetween(2 * 36, 6 * 36);
+    }
+
+    @Test
     void sideLoadsRunBesideTheWorkload() {
         Report report = run(
                 () -> {},

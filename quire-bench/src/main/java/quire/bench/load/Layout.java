@@ -1,5 +1,6 @@
 package quire.bench.load;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,12 +8,14 @@ import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.bench.wire.Cluster;
 
 /**
  * Deals out tenants, partitions and traffic. It is a pure function of the workload, so shards agree without talking.
  *
- * <p>Partitions are numbered across topics. Hot tenants come first, and tenants on the stock client last.
+ * <p>Partitions are numbered across topics. Hot tenants come first, and tenants on the stock client last. If
+ * the hot set moves, every tenant is laid out as a quiet one, and a {@link HotRotation} says when it isn't.
  */
 public final class Layout {
     private static final int DEFAULT_PARTITIONS_PER_TENANT = 5;
@@ -30,8 +33,10 @@ public final class Layout {
     private final int hotEnd;
     private final int stockStart;
     private final double zipfSum;
+    private final @Nullable HotRotation rotation;
 
-    public Layout(Workload workload) {
+    /** @param duration how long a rate is measured, which decides how many turns a moving hot set takes */
+    public Layout(Workload workload, Duration duration) {
         this.workload = workload;
         perTenant = workload.tenants == 0
                 ? DEFAULT_PARTITIONS_PER_TENANT
@@ -44,6 +49,29 @@ public final class Layout {
         zipfSum = IntStream.rangeClosed(1, hotEnd)
                 .mapToDouble(rank -> Math.pow(rank, -workload.zipf))
                 .sum();
+        rotation = workload.hotPeriod == null ? null : rotation(workload.hotPeriod, duration);
+    }
+
+    private HotRotation rotation(Duration period, Duration duration) {
+        Workload.require(hotTenants > 0, "--hot-period needs at least one hot tenant");
+        Workload.require(
+                workload.hotCrowd == 0 || workload.hotCrowd > hotTenants,
+                "--hot-crowd must be more than the " + hotTenants + " tenants that are hot at once");
+        int candidates = stockStart / perTenant;
+        long crowd = workload.hotCrowd > 0
+                ? workload.hotCrowd
+                : hotTenants * Math.ceilDiv(duration.toNanos(), period.toNanos());
+        Workload.require(
+                crowd <= candidates,
+                "the hot set needs %d tenants to take its turns, but only %d can; add --partitions, or give a smaller --hot-crowd"
+                        .formatted(crowd, candidates));
+        return new HotRotation(candidates, (int) crowd, hotTenants, period, workload.seed);
+    }
+
+    /** Null unless the hot set moves. */
+    @Nullable
+    HotRotation rotation() {
+        return rotation;
     }
 
     public int tenants() {
@@ -68,14 +96,14 @@ public final class Layout {
     }
 
     public String tenantName(int tenant) {
-        return (tenant < hotTenants ? "hot" : "quiet") + tenant;
+        return (rotation != null ? "tenant" : tenant < hotTenants ? "hot" : "quiet") + tenant;
     }
 
     public Cluster.Topic topic(int tenant) {
         return new Cluster.Topic(
                 tenantName(tenant) + "." + workload.topic,
                 Math.min(perTenant, workload.partitions - tenant * perTenant),
-                tenant < hotTenants ? workload.hotRetention : workload.quietRetention);
+                rotation == null && tenant < hotTenants ? workload.hotRetention : workload.quietRetention);
     }
 
     /** The topics that this shard writes to. */
@@ -89,13 +117,13 @@ public final class Layout {
                 .toList();
     }
 
-    /** The fraction of all shards' messages that go to this partition. */
+    /** The fraction of all shards' messages that go to this partition; if the hot set moves, while it is quiet. */
     double share(int partition) {
         if (workload.evenBatch > 0) {
             return 1.0 / workload.partitions;
         }
-        if (partition < hotEnd) {
-            return (1 - workload.quietShare) * Math.pow(partition + 1, -workload.zipf) / zipfSum;
+        if (rotation == null && partition < hotEnd) {
+            return hotShare(partition);
         }
         double quiet = hotEnd == 0 ? 1 : workload.quietShare;
         double stock = stockStart < workload.partitions ? quiet * STOCK_PART_OF_QUIET : 0;
@@ -104,24 +132,27 @@ public final class Layout {
                 : stock / (workload.partitions - stockStart);
     }
 
+    /** The same for a hot partition. The hottest has rank 0. */
+    double hotShare(int rank) {
+        return (1 - workload.quietShare) * Math.pow(rank + 1, -workload.zipf) / zipfSum;
+    }
+
     double share(ClientPlan client) {
         return client.partitions.stream().mapToDouble(this::share).sum();
     }
 
     /** This shard's clients. Hot and quiet tenants never share one. */
     List<ClientPlan> clients() {
-        List<ClientPlan> clients = new ArrayList<>();
-        List<Integer> hot = balance(IntStream.range(0, hotEnd).boxed().toList(), workload.shardCount(), this::share)
-                .get(workload.shardIndex());
-        balance(hot, workload.hotClients, this::share)
-                .forEach(partitions -> clients.add(new ClientPlan(Kind.HOT, partitions)));
+        List<ClientPlan> clients = new ArrayList<>(rotation == null ? hotClients() : crowdClients(rotation));
 
-        int quietClients = workload.connections / 2 - (hotEnd == 0 ? 0 : workload.hotClients);
+        int quietClients =
+                workload.ownConnections ? tenants : workload.connections / 2 - (hotEnd == 0 ? 0 : workload.hotClients);
         Map<Integer, List<Integer>> quiet = new TreeMap<>();
         Map<Integer, List<Integer>> stock = new TreeMap<>();
-        for (int partition = hotEnd; partition < workload.partitions; partition++) {
+        for (int partition = rotation == null ? hotEnd : 0; partition < workload.partitions; partition++) {
             int tenant = tenantOf(partition);
-            if (tenant % workload.shardCount() != workload.shardIndex()) {
+            if (tenant % workload.shardCount() != workload.shardIndex()
+                    || (rotation != null && rotation.takesTurns(tenant))) {
                 continue;
             }
             int client = partition < stockStart ? tenant / workload.shardCount() % quietClients : tenant;
@@ -133,6 +164,36 @@ public final class Layout {
         stock.values().forEach(partitions -> clients.add(new ClientPlan(Kind.STOCK, partitions)));
         clients.removeIf(client -> client.partitions.isEmpty());
         return clients;
+    }
+
+    private List<ClientPlan> hotClients() {
+        if (workload.ownConnections) {
+            List<ClientPlan> all = IntStream.range(0, hotEnd / perTenant)
+                    .mapToObj(tenant -> ownClient(Kind.HOT, tenant))
+                    .toList();
+            return balance(all, workload.shardCount(), this::share).get(workload.shardIndex());
+        }
+        List<Integer> hot = balance(IntStream.range(0, hotEnd).boxed().toList(), workload.shardCount(), this::share)
+                .get(workload.shardIndex());
+        return balance(hot, workload.hotClients, this::share).stream()
+                .map(partitions -> new ClientPlan(Kind.HOT, partitions))
+                .toList();
+    }
+
+    /** On a shared connection, a tenant's turn would hold up quiet ones before their messages reached the cluster. */
+    private List<ClientPlan> crowdClients(HotRotation turns) {
+        return IntStream.range(0, turns.crowd().size())
+                .filter(place -> place % workload.shardCount() == workload.shardIndex())
+                .mapToObj(place -> ownClient(Kind.QUIET, turns.crowd().get(place)))
+                .toList();
+    }
+
+    private ClientPlan ownClient(Kind kind, int tenant) {
+        return new ClientPlan(
+                kind,
+                IntStream.range(partition(tenant, 0), partition(tenant + 1, 0))
+                        .boxed()
+                        .toList());
     }
 
     /** Puts each item, in the order given, into the lightest bin. */

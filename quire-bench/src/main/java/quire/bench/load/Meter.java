@@ -42,7 +42,7 @@ final class Meter {
     void acknowledged(Partition partition, long dueNanos, long offset, long now) {
         partition.ledger.acknowledged(offset);
         unacknowledged--;
-        Tally.Part part = tally.of(partition.kind);
+        Tally.Part part = tally.of(kindOf(partition, dueNanos));
         part.acknowledged++;
         time(part.ack, dueNanos, now);
     }
@@ -59,9 +59,15 @@ final class Meter {
         long before = partition.ledger.readUpTo();
         partition.ledger.read(Payloads.sequence(buffer, position), offset);
         unread -= partition.ledger.readUpTo() - before;
-        Tally.Part part = tally.of(partition.kind);
+        long dueNanos = Payloads.dueNanos(buffer, position);
+        Tally.Part part = tally.of(kindOf(partition, dueNanos));
         part.read++;
-        time(part.endToEnd, Payloads.dueNanos(buffer, position), now);
+        time(part.endToEnd, dueNanos, now);
+    }
+
+    /** A message counts as what its tenant was when it fell due, however late it completes. */
+    Kind kindOf(Partition partition, long dueNanos) {
+        return partition.kindAt(dueNanos - measureFromNanos);
     }
 
     private void time(Histogram histogram, long dueNanos, long now) {

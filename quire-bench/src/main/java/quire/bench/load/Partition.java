@@ -14,6 +14,11 @@ abstract class Partition {
         this.kind = kind;
     }
 
+    /** What its tenant was, so long after measuring began. That is {@link #kind}, unless it takes turns at being hot. */
+    Kind kindAt(long elapsedNanos) {
+        return kind;
+    }
+
     /** Sends {@code count} messages that are due together, the first with sequence {@link #offered}. Never waits. */
     abstract void send(long dueNanos, int count);
 }

@@ -28,7 +28,6 @@ final class ProduceLink {
 
     private final WireClient client;
     private final int node;
-    private final boolean hot;
     private final int maxBatchMessages;
     private final ArrayDeque<WirePartition> queue = new ArrayDeque<>(2);
     private Connection connection;
@@ -36,9 +35,12 @@ final class ProduceLink {
     ProduceLink(WireClient client, int node) {
         this.client = client;
         this.node = node;
-        hot = client.kind == Kind.HOT;
+        // A tenant that has cooled may have a backlog, which would take ages to send one message at a time.
         maxBatchMessages = Math.max(
-                1, hot ? client.workload.batchBytes / client.workload.messageBytes : client.workload.evenBatch);
+                1,
+                client.isEverHot()
+                        ? client.workload.batchBytes / client.workload.messageBytes
+                        : client.workload.evenBatch);
         connection = client.router.connect(node, client.identity);
     }
 
@@ -46,10 +48,14 @@ final class ProduceLink {
         if (partition.queuedOn == null && maySend(partition)) {
             partition.queuedOn = this;
             queue.add(partition);
-            if (!hot) {
+            if (!isHot()) {
                 pump();
             }
         }
+    }
+
+    private boolean isHot() {
+        return client.kind == Kind.HOT;
     }
 
     private boolean maySend(WirePartition partition) {
@@ -57,7 +63,7 @@ final class ProduceLink {
     }
 
     void pump() {
-        while (!queue.isEmpty() && connection.inFlight() < Outbox.MAX_IN_FLIGHT && (!hot || hasLingered())) {
+        while (!queue.isEmpty() && connection.inFlight() < Outbox.MAX_IN_FLIGHT && (!isHot() || hasLingered())) {
             if (connection.isClosed()) {
                 if (connection.inFlight() > 0) {
                     return; // Their failures are about to be reported, and will bring us back here.
@@ -83,9 +89,9 @@ final class ProduceLink {
     }
 
     private List<Sent> take() {
-        List<Sent> batches = new ArrayList<>(hot ? queue.size() : 1);
+        List<Sent> batches = new ArrayList<>(isHot() ? queue.size() : 1);
         long bytes = 0;
-        while (!queue.isEmpty() && (hot ? bytes < MAX_REQUEST_BYTES : batches.isEmpty())) {
+        while (!queue.isEmpty() && (isHot() ? bytes < MAX_REQUEST_BYTES : batches.isEmpty())) {
             WirePartition partition = queue.remove();
             if (partition.queuedOn != this) {
                 continue;

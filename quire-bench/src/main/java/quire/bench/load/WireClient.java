@@ -8,8 +8,13 @@ import org.jspecify.annotations.Nullable;
 import quire.bench.wire.Identity;
 
 /** One idempotent producer and one consumer, shared by tenants of one kind, with a link to each of their leaders. */
-final class WireClient {
-    final Kind kind;
+final class WireClient implements MovingHotLoad.LingeringClient {
+    /** What its tenants are now. */
+    Kind kind;
+
+    /** Null unless it serves one tenant that takes turns at being hot. */
+    final HotRotation.@Nullable Timetable timetable;
+
     final long producerId;
     final @Nullable Identity identity;
     final Workload workload;
@@ -19,8 +24,16 @@ final class WireClient {
     private final Map<Integer, FetchLink> fetchLinks = new HashMap<>();
     private final List<ProduceLink> lingering = new ArrayList<>();
 
-    WireClient(Kind kind, long producerId, @Nullable Identity identity, Workload workload, Router router, Meter meter) {
+    WireClient(
+            Kind kind,
+            HotRotation.@Nullable Timetable timetable,
+            long producerId,
+            @Nullable Identity identity,
+            Workload workload,
+            Router router,
+            Meter meter) {
         this.kind = kind;
+        this.timetable = timetable;
         this.identity = identity;
         this.producerId = producerId;
         this.workload = workload;
@@ -65,15 +78,27 @@ final class WireClient {
         if (link == null) {
             link = new ProduceLink(this, leader);
             produceLinks.put(leader, link);
-            if (kind == Kind.HOT) {
+            if (isEverHot()) {
                 lingering.add(link);
             }
         }
         return link;
     }
 
+    boolean isEverHot() {
+        return kind == Kind.HOT || timetable != null;
+    }
+
+    @Override
+    public void become(Kind next) {
+        kind = next;
+        // It gets no ticks while it is quiet, so nothing may be left to linger.
+        tick();
+    }
+
     /** Sends the hot batches whose time is up. */
-    void tick() {
+    @Override
+    public void tick() {
         for (int i = 0; i < lingering.size(); i++) {
             lingering.get(i).pump();
         }

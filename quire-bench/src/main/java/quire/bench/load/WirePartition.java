@@ -36,6 +36,11 @@ final class WirePartition extends Partition {
     }
 
     @Override
+    Kind kindAt(long elapsedNanos) {
+        return client.timetable == null ? kind : client.timetable.kindAt(elapsedNanos);
+    }
+
+    @Override
     void send(long dueNanos, int count) {
         for (int i = 0; i < count; i++) {
             outbox.add(dueNanos);

@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quire.bench.report.Verdict;
 
 /** One thread's clients and partitions. After construction, everything here runs on that thread. */
@@ -29,6 +30,7 @@ final class Worker {
     private final List<Partition> partitions = new ArrayList<>();
     private final List<Arrivals> arrivals = new ArrayList<>();
     private final Arrivals.Sink sink;
+    private @Nullable MovingHotLoad movingHotLoad;
     private int untouched;
     private long nextTickNanos;
 
@@ -42,6 +44,9 @@ final class Worker {
 
     /** Makes the clients of these plans. Part of construction, so it runs on the caller's thread. */
     void adopt(List<Layout.ClientPlan> plans, Layout layout, LongSupplier producerIds, SplittableRandom random) {
+        if (layout.rotation() instanceof HotRotation rotation) {
+            movingHotLoad = new MovingHotLoad(rotation, layout::hotShare, random.split());
+        }
         for (Layout.ClientPlan plan : plans) {
             if (plan.kind() == Kind.STOCK) {
                 addStockTenant(plan, layout);
@@ -74,14 +79,24 @@ final class Worker {
                 .limit(2)
                 .map(layout::tenantName)
                 .toList();
-        var client =
-                new WireClient(plan.kind(), producerId, workload.credentials().of(tenants), workload, router, meter);
+        int tenant = layout.tenantOf(plan.partitions().getFirst());
+        HotRotation.Timetable timetable =
+                layout.rotation() instanceof HotRotation rotation && rotation.takesTurns(tenant)
+                        ? rotation.timetableOf(tenant)
+                        : null;
+        var client = new WireClient(
+                plan.kind(), timetable, producerId, workload.credentials().of(tenants), workload, router, meter);
         clients.add(client);
         if (plan.kind() == Kind.HOT) {
             hotClients.add(client);
         }
+        List<Partition> own = new ArrayList<>();
         for (int id : plan.partitions()) {
-            partitions.add(router.add(id, layout.topic(layout.tenantOf(id)), layout.indexInTopic(id), client));
+            own.add(router.add(id, layout.topic(layout.tenantOf(id)), layout.indexInTopic(id), client));
+        }
+        partitions.addAll(own);
+        if (timetable != null && movingHotLoad != null) {
+            movingHotLoad.add(tenant, client, own);
         }
     }
 
@@ -93,6 +108,9 @@ final class Worker {
     void load(double rate, long fromNanos, long measureFromNanos, long untilNanos) {
         meter.measureFrom(measureFromNanos);
         arrivals.forEach(stream -> stream.run(rate, fromNanos, untilNanos));
+        if (movingHotLoad != null) {
+            movingHotLoad.run(rate, fromNanos, measureFromNanos, untilNanos);
+        }
     }
 
     /** Sends one message to every partition. */
@@ -112,11 +130,23 @@ final class Worker {
             for (int i = 0; i < TOUCHES_PER_TICK && untouched > 0; i++) {
                 meter.offer(partitions.get(--untouched), now, 1);
             }
-            arrivals.forEach(stream -> stream.advance(now, sink));
+            if (movingHotLoad == null) {
+                arrivals.forEach(stream -> stream.advance(now, sink));
+            } else {
+                movingHotLoad.advance(now, sink);
+                arrivals.forEach(stream -> stream.advance(now, this::offerIfQuiet));
+            }
             hotClients.forEach(WireClient::tick);
             router.tick(now);
         } catch (RuntimeException bug) {
             meter.abort(bug);
+        }
+    }
+
+    /** During its turn, a tenant's hot traffic takes the place of its quiet traffic. */
+    private void offerIfQuiet(Partition partition, long dueNanos, int count) {
+        if (meter.kindOf(partition, dueNanos) != Kind.HOT) {
+            meter.offer(partition, dueNanos, count);
         }
     }
 

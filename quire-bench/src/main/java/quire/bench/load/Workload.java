@@ -45,6 +45,19 @@ public final class Workload {
     public double zipf = 1.0;
 
     @Option(
+            names = "--hot-period",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "Other tenants become the hot set this often. All topics then get --quiet-retention.")
+    public @Nullable Duration hotPeriod;
+
+    @Option(
+            names = "--hot-crowd",
+            paramLabel = "N",
+            description = "With --hot-period: the same N tenants take turns; 0 for new tenants each time.")
+    public int hotCrowd;
+
+    @Option(
             names = "--quiet-share",
             paramLabel = "FRACTION",
             description = "The messages that quiet tenants send, one to a request.")
@@ -87,6 +100,11 @@ public final class Workload {
             paramLabel = "N",
             description = "The producer and consumer pairs, among those connections, that carry hot tenants.")
     public int hotClients = 8;
+
+    @Option(
+            names = "--own-connections",
+            description = "Give every tenant a producer and a consumer of its own, whatever --connections says.")
+    public boolean ownConnections;
 
     @Option(
             names = "--stock-tenants",
@@ -195,6 +213,11 @@ public final class Workload {
         require(
                 hotPartitions >= 0 && stockTenants >= 0 && evenBatch >= 0,
                 "--hot-partitions, --stock-tenants and --even can't be negative");
+        require(
+                hotCrowd >= 0 && (hotCrowd == 0 || hotPeriod != null),
+                "--hot-crowd needs --hot-period, and can't be negative");
+        require(hotPeriod == null || hotPeriod.toSeconds() > 0, "--hot-period must be at least 1s");
+        require(hotPeriod == null || evenBatch == 0, "--even has no hot set for --hot-period to move");
         require(quietShare > 0 && quietShare <= 1, "--quiet-share must be above 0 and at most 1");
         require(messageBytes >= Payloads.MIN_BYTES, "--message-size must be at least " + Payloads.MIN_BYTES);
         require(
