@@ -3,11 +3,11 @@ package quire;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -55,11 +55,7 @@ class LayeringTest {
 
     @Test
     void theControllersPartsFormNoCycle() {
-        SlicesRuleDefinition.slices()
-                .matching("quire.controller.(*)..")
-                .should()
-                .beFreeOfCycles()
-                .check(QUIRE);
+        slices().matching("quire.controller.(*)..").should().beFreeOfCycles().check(QUIRE);
     }
 
     @Test
@@ -87,6 +83,33 @@ class LayeringTest {
     }
 
     @Test
+    void theBrokersPackagesDependOnlyDownwards() {
+        brokerPartMayUseOnly("replica");
+        brokerPartMayUseOnly("capacity");
+        brokerPartMayUseOnly("scheduling");
+        brokerPartMayUseOnly("status", "replica");
+        brokerPartMayUseOnly("retention", "replica");
+        brokerPartMayUseOnly("link", "status");
+        brokerPartMayUseOnly("metadata", "link", "scheduling", "status");
+        brokerPartMayUseOnly("read", "replica", "retention", "scheduling");
+        brokerPartMayUseOnly("admission", "replica", "capacity", "scheduling", "status");
+        brokerPartMayUseOnly("catchup", "replica", "retention", "link", "scheduling", "status");
+        brokerPartMayUseOnly("journal", "admission", "catchup", "retention", "replica", "scheduling", "status");
+        slices().matching("quire.broker.(*)..").should().beFreeOfCycles().check(QUIRE);
+    }
+
+    @Test
+    void onlyTheHostSeesBehindTheBrokersInterface() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages("quire.broker.*..", "quire.node..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("quire.broker.*..")
+                .check(QUIRE);
+    }
+
+    @Test
     void theLoadGeneratorKnowsNothingOfTheBroker() {
         mayUseOnly("bench");
     }
@@ -106,6 +129,18 @@ class LayeringTest {
                 .should()
                 .dependOnClassesThat()
                 .resideInAPackage("org.apache.kafka.coordinator..")
+                .check(QUIRE);
+    }
+
+    private static void brokerPartMayUseOnly(String part, String... lower) {
+        String[] allowed = Stream.concat(Stream.of(part), Stream.of(lower))
+                .map(name -> "quire.broker." + name + "..")
+                .toArray(String[]::new);
+        noClasses()
+                .that()
+                .resideInAPackage(allowed[0])
+                .should()
+                .dependOnClassesThat(resideInAPackage("quire.broker.*..").and(resideOutsideOfPackages(allowed)))
                 .check(QUIRE);
     }
 

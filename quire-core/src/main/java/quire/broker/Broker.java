@@ -67,6 +67,6 @@ public interface Broker {
         /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
         default void topicChanged(@Nullable Topic before, @Nullable Topic after) {}
 
-        default void servingStateChanged(ServingState standing) {}
+        default void servingStateChanged(ServingState state) {}
     }
 }

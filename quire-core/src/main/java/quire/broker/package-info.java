@@ -1,17 +1,19 @@
 /**
- * One node's engine: it follows the controller, leads and follows journals, admits writes and serves reads.
+ * What one node's broker offers its front end ({@link quire.broker.Broker}, {@link quire.broker.LedJournal}), and
+ * what it needs from the process that runs it ({@link quire.broker.Host}). This package uses none of its sub-
+ * packages.
  *
- * <p>All its state belongs to one thread, which never blocks. Sockets, the clock and threads are handed to it, so the
- * simulator runs it unchanged. {@link quire.broker.Broker} is what the front end sees of it.
- *
- * <p>Start at {@code Engine}. Its {@code HostedJournals} are each a {@code HostedJournal}, in one of two roles.
+ * <p>All the state behind it belongs to the engine thread, which never blocks, unless a sub-package says otherwise.
+ * Sockets, the clock and threads are handed to it, so the simulator runs it unchanged. Start at
+ * {@code engine.Engine}. Each sub-package uses only those on lower rows.
  *
  * <pre>
- * leading      Leadership, WritePath, Window, SpaceAdmission, Retention; LeadershipView and BacklogReads for readers
- * following    Following, CatchUp
- * either       Repairs, RangePuller and CopySource, for copying between replicas
- * controller   MetadataFeed, Heartbeat, AdminCalls, ProducerIds
- * operators    Telemetry, Timeline, Readiness
+ * engine                                     connects the parts, and receives all input
+ * journal                                    each replica's role: leader, follower or neither
+ * admission   read   catchup   metadata      writes; consumers' reads; copying; the controller
+ * retention   link                           what may be trimmed; sending to other nodes
+ * status                                     counters, events and readiness, for operators
+ * replica   capacity   scheduling            a journal's state and log; stored bytes; queues
  * </pre>
  */
 package quire.broker;

@@ -12,16 +12,16 @@ public final class InFlightWindow {
     /** What a batch costs besides its bytes, so that tiny requests aren't free. */
     private static final int BATCH_COST = 1024;
 
-    private static final int LEAST_ALLOWANCE = 256 << 10;
+    private static final int LEAST_TENANT_LIMIT = 256 << 10;
 
     private final int maxBytes;
-    private final AdaptiveTenantLimit allowance;
+    private final AdaptiveTenantLimit tenantLimit;
     private final Map<String, int[]> costByTenant = new HashMap<>();
     private long totalCost;
 
     public InFlightWindow(int maxBytes) {
         this.maxBytes = maxBytes;
-        this.allowance = new AdaptiveTenantLimit(Math.min(LEAST_ALLOWANCE, maxBytes / 4), maxBytes / 2);
+        this.tenantLimit = new AdaptiveTenantLimit(Math.min(LEAST_TENANT_LIMIT, maxBytes / 4), maxBytes / 2);
     }
 
     static int costOf(byte[] batch) {
@@ -34,19 +34,19 @@ public final class InFlightWindow {
     }
 
     /**
-     * A tenant with nothing in the window always has room for one batch. Others may use their allowance while the
-     * window has room, and an equal share of it once it is full. A refusal tells the allowance that more is wanted.
+     * A tenant with nothing in the window always has room for one batch. Others may use their limit while the
+     * window has room, and an equal share of it once it is full. A refusal tells the limit that more is wanted.
      */
     boolean hasRoomFor(String tenant) {
         int[] cost = costByTenant.get(tenant);
         if (cost == null) {
             return true;
         }
-        int size = Math.max(maxBytes / 4, 2 * allowance.bytes());
-        if (cost[0] < allowance.bytes() && (totalCost < size || cost[0] < size / costByTenant.size())) {
+        int size = Math.max(maxBytes / 4, 2 * tenantLimit.bytes());
+        if (cost[0] < tenantLimit.bytes() && (totalCost < size || cost[0] < size / costByTenant.size())) {
             return true;
         }
-        allowance.onHeldBack();
+        tenantLimit.onHeldBack();
         return false;
     }
 
@@ -62,10 +62,10 @@ public final class InFlightWindow {
 
     /** @param delayNanos how long a batch took from its admission to its commit */
     public void onCommit(long delayNanos) {
-        allowance.onCommit(delayNanos);
+        tenantLimit.onCommit(delayNanos);
     }
 
     public void tick() {
-        allowance.tick();
+        tenantLimit.tick();
     }
 }

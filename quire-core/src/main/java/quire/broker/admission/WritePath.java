@@ -1,52 +1,60 @@
 package quire.broker.admission;
 
-import java.util.ArrayDeque;
-import java.util.Objects;
-import quire.broker.AppendResult;
+import java.util.function.LongSupplier;
 import quire.broker.Broker;
-import quire.broker.LedJournal;
 import quire.broker.Outcome;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
+import quire.broker.replica.LeaderLog;
 import quire.broker.scheduling.FairQueue;
 import quire.model.Batches;
+import quire.model.Catalog;
 import quire.model.Entry;
 import quire.model.Payload;
+import quire.model.Ticks;
 import quire.partition.Sequencer;
-import quire.replication.JournalLeader;
-import quire.storage.Replica;
 
-/** One leadership's writes: waiting their turn, then appended and waiting for their commit. */
+/** One leader's writes: waiting their turn, then appended and waiting for their commit. */
 public final class WritePath {
-    /** Answered once the log is committed up to {@code end}. */
-    private record Appended(ProducedBatch write, long end, long baseOffset, long admittedNanos) {}
+    private static final long LONGEST_WAIT_NANOS = LeaderLog.STUCK_TICKS * Ticks.MILLIS * 1_000_000L;
 
-    private final int epoch;
-    private final JournalLeader leader;
-    private final HostedJournal journal;
-    private final Replica replica;
-    private final NodeContext node;
+    private final int journalId;
+    private final LeaderLog log;
     private final Sequencer sequencer;
+    private final Catalog catalog;
+    private final SpaceAdmission spaceAdmission;
+    private final InFlightWrites inFlight;
+    private final OutOfSequenceWrites outOfSequence;
+    private final WriteRefusals refusals;
+    private final LongSupplier nanos;
     private final FairQueue<ProducedBatch> waiting = new FairQueue<>();
-    private final ArrayDeque<Appended> appended = new ArrayDeque<>();
-    private int appendedCost;
-    private long totalCost;
 
-    public WritePath(JournalLeader leader, HostedJournal journal, NodeContext node) {
-        this.epoch = journal.row().epoch();
-        this.leader = leader;
-        this.journal = journal;
-        this.replica = journal.replica();
-        this.node = node;
-        this.sequencer = new Sequencer(replica.state(), journal.turnedAway());
+    WritePath(
+            int journalId,
+            LeaderLog log,
+            Sequencer sequencer,
+            Catalog catalog,
+            SpaceAdmission spaceAdmission,
+            InFlightWrites inFlight,
+            OutOfSequenceWrites outOfSequence,
+            WriteRefusals refusals,
+            LongSupplier nanos) {
+        this.journalId = journalId;
+        this.log = log;
+        this.sequencer = sequencer;
+        this.catalog = catalog;
+        this.spaceAdmission = spaceAdmission;
+        this.inFlight = inFlight;
+        this.outOfSequence = outOfSequence;
+        this.refusals = refusals;
+        this.nanos = nanos;
     }
 
-    /** @param open whether the journal may be appended to now */
-    public void submit(ProducedBatch write, boolean open) {
-        if (open
+    public void submit(ProducedBatch write) {
+        if (log.isStuck()) {
+            refusals.refuse(write, Outcome.UNAVAILABLE);
+        } else if (log.isOpen()
                 && waiting.isEmpty()
-                && hasRoom()
-                && node.window().hasRoomFor(write.topic().tenant())) {
+                && inFlight.hasRoom()
+                && inFlight.hasRoomFor(write.topic().tenant())) {
             admit(write);
         } else {
             waiting.add(write.topic().tenant(), write, write.cost());
@@ -59,97 +67,52 @@ public final class WritePath {
 
     public void admitWaiting() {
         ProducedBatch write;
-        while (!waiting.isEmpty() && hasRoom() && (write = waiting.poll(node.window()::hasRoomFor)) != null) {
+        while (!waiting.isEmpty() && inFlight.hasRoom() && (write = waiting.poll(inFlight::hasRoomFor)) != null) {
             admit(write);
         }
     }
 
-    private boolean hasRoom() {
-        return appendedCost < node.window().journalShare() && !node.store().isBacklogged();
-    }
-
     private void admit(ProducedBatch write) {
-        if (node.cluster().catalog().isDeleted(write.topic().number())) {
-            journal.refuse(write, Outcome.DELETED);
+        if (catalog.isDeleted(write.topic().number())) {
+            refusals.refuse(write, Outcome.DELETED);
             return;
         }
         // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
         // appended.
         switch (sequencer.judge(
                 write.partitionId(), write.batch(), write.topic().firstNewProducerId())) {
-            case Sequencer.Repeat(long baseOffset) -> await(write, baseOffset);
-            case Sequencer.OldRepeat(long latestOffset) -> answerFromLog(write, latestOffset);
-
+            case Sequencer.Repeat(long baseOffset) -> inFlight.await(write, baseOffset);
+            case Sequencer.OldRepeat(long latestOffset) -> outOfSequence.answerFromLog(write, latestOffset);
             case Sequencer.Verdict verdict -> admitNew(write, verdict);
         }
     }
 
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
     private void admitNew(ProducedBatch write, Sequencer.Verdict verdict) {
-        Outcome space = node.spaceAdmission().check(write, journal.id(), leader.headroom());
+        Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
         if (space != Outcome.OK) {
-            journal.refuse(write, space);
+            refusals.refuse(write, space);
         } else if (verdict instanceof Sequencer.Fresh(long baseOffset)) {
             append(write, baseOffset);
         } else if (verdict instanceof Sequencer.Refusal refusal) {
             switch (refusal) {
-                case OVERTAKING -> journal.refuse(write, Outcome.UNAVAILABLE);
-                case STALE_EPOCH -> journal.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
-                case OUT_OF_ORDER -> refuseAsOutOfOrder(write, led());
+                case OVERTAKING -> refusals.refuse(write, Outcome.UNAVAILABLE);
+                case STALE_EPOCH -> refusals.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
+                case OUT_OF_ORDER -> outOfSequence.refuseAsOutOfOrder(write);
             }
         }
     }
 
-    /** Some clients can't survive this answer, and the batches in the gap may have gone to a newer leader. */
-    private void refuseAsOutOfOrder(ProducedBatch write, LedJournal led) {
-        led.confirm()
-                .thenAccept(
-                        leading -> node.refuse(write, leading ? Outcome.OUT_OF_ORDER_SEQUENCE : Outcome.NOT_LEADER));
-    }
-
-    private LedJournal led() {
-        return Objects.requireNonNull(journal.leadership()).view();
-    }
-
-    /** What it finds is committed, so the answer holds even if this node has stopped leading by then. */
-    private void answerFromLog(ProducedBatch write, long latestOffset) {
-        LedJournal led = led();
-        long startOffset = led.startOffset(write.partitionId());
-        DuplicateBatchSearch.Reader reader =
-                (offset, bytes) -> led.read(write.topic(), write.partition(), offset, bytes);
-        new DuplicateBatchSearch(write.batch(), startOffset, reader)
-                .backFrom(latestOffset)
-                .whenCompleteAsync(
-                        (original, failure) -> {
-                            if (failure != null) {
-                                node.refuse(write, Outcome.TIMED_OUT);
-                            } else if (original.isPresent()) {
-                                write.done().accept(new AppendResult(Outcome.OK, original.getAsLong(), startOffset));
-                            } else {
-                                refuseAsOutOfOrder(write, led);
-                            }
-                        },
-                        node.host().engine());
-    }
-
     private void append(ProducedBatch write, long baseOffset) {
         if (write.expectedOffset() != Broker.ANY_OFFSET && write.expectedOffset() != baseOffset) {
-            journal.refuse(write, Outcome.UNEXPECTED_OFFSET);
+            refusals.refuse(write, Outcome.UNEXPECTED_OFFSET);
             return;
         }
-        node.spaceAdmission().charge(write, journal.id());
-        Batches.stamp(write.batch(), baseOffset, epoch);
+        spaceAdmission.charge(write, journalId);
+        Batches.stamp(write.batch(), baseOffset, log.epoch());
         Payload.Batch batch = new Payload.Batch(write.partitionId(), write.batch());
-        sequencer.appended(leader.append(batch), batch);
-        await(write, baseOffset);
-    }
-
-    /** A repeat waits like its original, which may not have committed yet. */
-    private void await(ProducedBatch write, long baseOffset) {
-        node.window().take(write.topic().tenant(), write.cost());
-        appendedCost += write.cost();
-        totalCost += write.cost();
-        appended.add(new Appended(write, replica.end(), baseOffset, node.host().elapsedNanos()));
+        sequencer.appended(log.leader().append(batch), batch);
+        inFlight.await(write, baseOffset);
     }
 
     public void onApplied(Entry entry, Payload.Batch batch) {
@@ -157,54 +120,34 @@ public final class WritePath {
     }
 
     public void answerCommitted() {
-        if (appended.isEmpty() || appended.getFirst().end() > replica.committedEnd()) {
-            return;
-        }
-        long nowNanos = node.host().elapsedNanos();
-        while (!appended.isEmpty() && appended.getFirst().end() <= replica.committedEnd()) {
-            Appended done = release();
-            node.window().onCommit(nowNanos - done.admittedNanos());
-            node.telemetry().acknowledged(done.write(), nowNanos);
-            node.backlogReads().acknowledged(nowNanos - done.write().arrivedNanos());
-            done.write()
-                    .done()
-                    .accept(new AppendResult(
-                            Outcome.OK,
-                            done.baseOffset(),
-                            replica.state().startOffset(done.write().partitionId())));
-        }
+        inFlight.answerCommitted();
+    }
+
+    public void tick() {
+        spaceAdmission.observe(log.headroom());
+        refuseOverdue();
     }
 
     /**
      * A journal that is slow but not stuck would otherwise serve only requests whose clients have given up. A tenant's
      * later writes go too, so that none overtakes one that was refused.
      */
-    public void refuseOverdue(long limitNanos) {
+    private void refuseOverdue() {
         if (hasWaiting()) {
-            long nowNanos = node.host().elapsedNanos();
-            waiting.dropLines(write -> nowNanos - write.arrivedNanos() > limitNanos)
-                    .forEach(write -> journal.refuse(write, Outcome.UNAVAILABLE));
+            long nowNanos = nanos.getAsLong();
+            waiting.dropLines(write -> nowNanos - write.arrivedNanos() > LONGEST_WAIT_NANOS)
+                    .forEach(write -> refusals.refuse(write, Outcome.UNAVAILABLE));
         }
     }
 
     public void refuseAll(Outcome ifAppended, Outcome ifNot) {
-        while (!appended.isEmpty()) {
-            journal.refuse(release().write(), ifAppended);
-        }
+        inFlight.refuseAll(refusals, ifAppended);
         for (ProducedBatch write = waiting.poll(_ -> true); write != null; write = waiting.poll(_ -> true)) {
-            journal.refuse(write, ifNot);
+            refusals.refuse(write, ifNot);
         }
     }
 
-    private Appended release() {
-        Appended first = appended.remove();
-        appendedCost -= first.write().cost();
-        node.window().release(first.write().topic().tenant(), first.write().cost());
-        return first;
-    }
-
-    /** The cost of all that it has admitted. */
     public long totalCost() {
-        return totalCost;
+        return inFlight.totalCost();
     }
 }

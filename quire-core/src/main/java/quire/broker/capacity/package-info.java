@@ -1,6 +1,6 @@
 /**
  * Whether there is room for a tenant's batch: under its own limit for the whole cluster ({@code StoredBytesQuota}), and
  * on disks that are nearly full ({@code QuietReserve}). Both count only for a tenant that is writing, and then only when
- * the answer could have changed. The engine thread's.
+ * the answer could have changed. It uses no other broker sub-package, and belongs to the engine thread.
  */
 package quire.broker.capacity;

@@ -1,8 +1,8 @@
 package quire.broker.catchup;
 
 import org.jspecify.annotations.Nullable;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
+import quire.broker.replica.LocalJournal;
+import quire.model.Network;
 import quire.model.Ticks;
 import quire.partition.JournalState;
 import quire.protocol.CopyMessage.SomeBatches;
@@ -16,8 +16,9 @@ import quire.protocol.CopyMessage.WantState;
 public final class CatchUp {
     private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
-    private final HostedJournal journal;
-    private final NodeContext node;
+    private final LocalJournal journal;
+    private final Network network;
+    private final CatchUpBudget budget;
     private final RangePuller puller;
     private final boolean firstRound;
     private @Nullable JournalState target;
@@ -26,10 +27,12 @@ public final class CatchUp {
     private int fruitlessTicks;
 
     /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
-    public CatchUp(HostedJournal journal, NodeContext node, boolean firstRound) {
+    public CatchUp(
+            LocalJournal journal, Network network, CatchUpBudget budget, RangePuller puller, boolean firstRound) {
         this.journal = journal;
-        this.node = node;
-        this.puller = new RangePuller(journal, node);
+        this.network = network;
+        this.budget = budget;
+        this.puller = puller;
         this.firstRound = firstRound;
     }
 
@@ -51,7 +54,7 @@ public final class CatchUp {
         if (bytes >= 0) {
             fruitlessTicks = 0;
             if (firstRound) {
-                node.catchUpBudget().spend(bytes);
+                budget.spend(bytes);
             }
             proceed();
         }
@@ -63,7 +66,7 @@ public final class CatchUp {
         // One that gets nowhere must not keep the others from their turn.
         if (++fruitlessTicks > 2 * PATIENCE_TICKS) {
             fruitlessTicks = 0;
-            node.catchUpBudget().finish(journal.id());
+            budget.finish(journal.id());
             return;
         }
         proceed();
@@ -71,24 +74,22 @@ public final class CatchUp {
 
     /** Asks for whatever comes next, the state or more batches, if the node's budget allows. */
     public void proceed() {
-        boolean throttled = firstRound && !journal.peers().isShortOfCopies();
-        if (throttled
-                && !(node.catchUpBudget().tryStart(journal.id())
-                        && node.catchUpBudget().hasBytes())) {
+        boolean throttled = firstRound && !journal.replicaSet().isShortOfCopies();
+        if (throttled && !(budget.tryStart(journal.id()) && budget.hasBytes())) {
             return;
         }
         hasBegun = true;
         if (target == null) {
             askForState();
-        } else if (journal.peers().isShortOfCopies() || !node.catchUpBudget().isGivingWay()) {
-            puller.pull(() -> node.catchUpBudget().grantReplies(journal.id(), throttled));
+        } else if (journal.replicaSet().isShortOfCopies() || !budget.isGivingWay()) {
+            puller.pull(() -> budget.grantReplies(journal.id(), throttled));
         }
     }
 
     private void askForState() {
         if (ticksUntilAsking <= 0 && journal.row().hasLeader()) {
             ticksUntilAsking = PATIENCE_TICKS;
-            node.send(
+            network.send(
                     journal.row().leader(),
                     new WantState(journal.id(), journal.row().lossEpoch()));
         }

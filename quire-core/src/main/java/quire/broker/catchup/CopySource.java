@@ -5,9 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
+import java.util.concurrent.Executor;
+import quire.broker.scheduling.MaintenanceQueue;
 import quire.model.CommittedBatch;
+import quire.model.Network;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.partition.Partition;
@@ -15,36 +16,42 @@ import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.WantBatches;
 import quire.storage.Replica;
 
-/** Answers one request of another replica for batches. Nothing is kept between requests. */
+/** Answers other replicas' requests for batches. Nothing is kept between requests. */
 public final class CopySource {
     private record Asker(int node, int journal) {}
 
+    /**
+     * @param position how far the replica had applied before any read
+     * @param comingStarts what lies before these is left out if it can't be read
+     */
+    private record ReadPoint(long position, Map<Long, Long> comingStarts) {}
+
     private final Replica replica;
-    private final NodeContext node;
-    private final int asker;
+    private final Network network;
+    private final MaintenanceQueue maintenance;
+    private final Executor engine;
+    private final int replyBytes;
 
-    /** How far the replica had applied before any read. */
-    private final long position;
+    public CopySource(Replica replica, Network network, MaintenanceQueue maintenance, Executor engine, int replyBytes) {
+        this.replica = replica;
+        this.network = network;
+        this.maintenance = maintenance;
+        this.engine = engine;
+        this.replyBytes = replyBytes;
+    }
 
-    /** What lies before these is left out if it can't be read. */
-    private final Map<Long, Long> comingStarts;
-
-    public CopySource(HostedJournal journal, NodeContext node, int asker) {
-        this.replica = journal.replica();
-        this.node = node;
-        this.asker = asker;
-        this.position = replica.committedEnd();
-        this.comingStarts = journal.leadership() == null ? Map.of() : comingStarts(replica);
+    public void serve(int asker, WantBatches request, boolean isLeader) {
+        serve(asker, request, new ReadPoint(replica.committedEnd(), isLeader ? comingStarts(replica) : Map.of()));
     }
 
     /** Each reply is a task of its own, so that other askers get a turn in between. */
-    public void serve(WantBatches request) {
-        node.maintenance().offer(new Asker(asker, request.journal()), () -> {
-            SomeBatches answer = read(request);
-            node.host().engine().execute(() -> {
-                node.send(asker, answer);
+    private void serve(int asker, WantBatches request, ReadPoint point) {
+        maintenance.offer(new Asker(asker, request.journal()), () -> {
+            SomeBatches answer = read(request, point);
+            engine.execute(() -> {
+                network.send(asker, answer);
                 if (request.after(answer) instanceof WantBatches rest) {
-                    serve(rest);
+                    serve(asker, rest, point);
                 }
             });
         });
@@ -70,15 +77,15 @@ public final class CopySource {
     }
 
     /** Blocks on the disk. */
-    private SomeBatches read(WantBatches request) {
+    private SomeBatches read(WantBatches request, ReadPoint point) {
         List<CommittedBatch> batches = new ArrayList<>();
         List<OffsetRange> remaining = new ArrayList<>();
-        int budget = node.config().copyReplyBytes();
+        int budget = replyBytes;
         for (OffsetRange range : request.ranges()) {
             Partition partition = replica.state().partition(range.partitionId());
             if (partition == null) {
                 // Deleted since, unless this replica just hasn't got that far.
-                if (position < request.position()) {
+                if (point.position() < request.position()) {
                     remaining.add(range);
                 }
                 continue;
@@ -88,7 +95,7 @@ public final class CopySource {
                 List<CommittedBatch> read =
                         readOrNothing(new OffsetRange(range.partitionId(), from, range.to()), budget);
                 if (read.isEmpty()) {
-                    from = Math.max(from, comingStarts.getOrDefault(range.partitionId(), 0L));
+                    from = Math.max(from, point.comingStarts().getOrDefault(range.partitionId(), 0L));
                 }
                 for (CommittedBatch batch : read) {
                     batches.add(batch);

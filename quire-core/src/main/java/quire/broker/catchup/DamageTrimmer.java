@@ -2,12 +2,16 @@ package quire.broker.catchup;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
-import quire.broker.journal.LeaderRole;
+import quire.broker.replica.LeaderLog;
+import quire.broker.replica.LocalJournal;
 import quire.broker.retention.TrimPoint;
+import quire.broker.scheduling.MaintenanceQueue;
+import quire.model.Catalog;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Topic;
@@ -16,27 +20,38 @@ import quire.model.Topic;
  * Gets a leader past damage in the only copy of its journal, once an operator has accepted loss. Until then nobody can
  * copy it, so nothing commits. Offsets have no gaps, so the damaged partition is trimmed to just after the damage.
  */
-final class DamageTrimmer {
+public final class DamageTrimmer {
     private static final Logger LOG = LoggerFactory.getLogger(DamageTrimmer.class);
 
-    private final HostedJournal journal;
-    private final NodeContext node;
+    private final LocalJournal journal;
+    private final Supplier<@Nullable LeaderLog> currentLog;
+    private final Catalog catalog;
+    private final MaintenanceQueue maintenance;
+    private final Executor engine;
 
-    DamageTrimmer(HostedJournal journal, NodeContext node) {
+    public DamageTrimmer(
+            LocalJournal journal,
+            Supplier<@Nullable LeaderLog> currentLog,
+            Catalog catalog,
+            MaintenanceQueue maintenance,
+            Executor engine) {
         this.journal = journal;
-        this.node = node;
+        this.currentLog = currentLog;
+        this.catalog = catalog;
+        this.maintenance = maintenance;
+        this.engine = engine;
     }
 
     /** The same damage is reported again whenever another replica asks for it. */
-    void onDamaged(OffsetRange damaged) {
+    public void onDamaged(OffsetRange damaged) {
         if (!isCalledFor(damaged)) {
             return;
         }
-        TrimPoint cut = journal.retention().cutAt(damaged.partitionId(), damaged.to());
-        node.maintenance().offer(this, () -> {
+        TrimPoint point = TrimPoint.at(journal.replica(), damaged.partitionId(), damaged.to());
+        maintenance.offer(this, () -> {
             try {
-                Payload.Trim trim = cut.locate(journal.replica());
-                node.host().engine().execute(() -> append(trim, damaged));
+                Payload.Trim trim = point.locate(journal.replica());
+                engine.execute(() -> append(trim, damaged));
             } catch (IOException moreDamage) {
                 // The store reports that too.
             }
@@ -45,16 +60,16 @@ final class DamageTrimmer {
 
     private boolean isCalledFor(OffsetRange damaged) {
         long id = damaged.partitionId();
-        return journal.leadership() != null
-                && journal.row().isChosenAfterLoss(node.self().node())
+        return currentLog.get() != null
+                && journal.row().isChosenAfterLoss(journal.self().node())
                 && journal.replica().startOffset(id) < damaged.to()
                 && CopySource.comingStarts(journal.replica()).getOrDefault(id, 0L) < damaged.to();
     }
 
     private void append(Payload.Trim trim, OffsetRange damaged) {
-        if (isCalledFor(damaged) && journal.leadership() instanceof LeaderRole leadership) {
+        if (isCalledFor(damaged) && currentLog.get() instanceof LeaderLog log) {
             long id = trim.partitionId();
-            Topic topic = node.cluster().catalog().topic(Topic.numberOf(id));
+            Topic topic = catalog.topic(Topic.numberOf(id));
             LOG.warn(
                     "Giving up offsets {} to {} of {}-{}: journal {} has no intact copy of the last of them",
                     journal.replica().startOffset(id),
@@ -62,8 +77,7 @@ final class DamageTrimmer {
                     topic == null ? "a deleted topic" : topic.name(),
                     Topic.indexOf(id),
                     journal.id());
-            leadership.leader().append(new Payload.Trims(List.of(trim)));
-            node.stir(journal);
+            log.appendEvenIfClosed(new Payload.Trims(List.of(trim)));
         }
     }
 }

@@ -2,31 +2,38 @@ package quire.broker.catchup;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
+import quire.broker.link.NodeMessenger;
+import quire.broker.replica.LocalJournal;
+import quire.broker.status.Telemetry;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
 import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.WantBatches;
 
 /** Fetches ranges of offsets from the journal's other replicas into this one, turning to another when one can't help. */
-final class RangePuller {
+public final class RangePuller {
     private static final int RANGES_PER_REQUEST = 256;
     private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
-    private final HostedJournal journal;
-    private final NodeContext node;
+    private final LocalJournal journal;
+    private final NodeMessenger messenger;
+    private final BooleanSupplier isDiskBacklogged;
+    private final Telemetry telemetry;
     private final LinkedHashSet<OffsetRange> wanted = new LinkedHashSet<>();
     private @Nullable WantBatches asked;
     private long position;
     private int waitedTicks;
     private int sourceChoice;
 
-    RangePuller(HostedJournal journal, NodeContext node) {
+    public RangePuller(
+            LocalJournal journal, NodeMessenger messenger, BooleanSupplier isDiskBacklogged, Telemetry telemetry) {
         this.journal = journal;
-        this.node = node;
+        this.messenger = messenger;
+        this.isDiskBacklogged = isDiskBacklogged;
+        this.telemetry = telemetry;
     }
 
     /** @param existAtPosition a position of the journal at which the ranges had been written */
@@ -43,9 +50,9 @@ final class RangePuller {
     private boolean mayPull() {
         return asked == null
                 && !wanted.isEmpty()
-                && !node.isDiskFull()
-                && !node.store().isBacklogged()
-                && !journal.peers().copySources().isEmpty();
+                && !messenger.isDiskFull()
+                && !isDiskBacklogged.getAsBoolean()
+                && !journal.replicaSet().copySources().isEmpty();
     }
 
     /**
@@ -57,16 +64,16 @@ final class RangePuller {
         if (!mayPull()) {
             return;
         }
-        List<Integer> sources = journal.peers().copySources();
+        List<Integer> sources = journal.replicaSet().copySources();
         List<OffsetRange> ranges = wanted.stream().limit(RANGES_PER_REQUEST).toList();
         asked = new WantBatches(
-                journal.id(), journal.row().lossEpoch(), node.nextRequestId(), grant.getAsInt(), position, ranges);
+                journal.id(), journal.row().lossEpoch(), messenger.nextRequestId(), grant.getAsInt(), position, ranges);
         waitedTicks = 0;
-        node.send(sources.get(sourceChoice % sources.size()), asked);
+        messenger.send(sources.get(sourceChoice % sources.size()), asked);
     }
 
     /** Returns the bytes stored, or -1 if the answer wasn't awaited or was no help. */
-    int onBatches(SomeBatches answer) {
+    public int onBatches(SomeBatches answer) {
         WantBatches request = asked;
         if (request == null || !request.isAnsweredBy(answer)) {
             return -1;
@@ -84,11 +91,11 @@ final class RangePuller {
         int bytes = answer.batches().stream()
                 .mapToInt(batch -> batch.bytes().length)
                 .sum();
-        node.telemetry().copiedBytes += bytes;
+        telemetry.copiedBytes += bytes;
         return bytes;
     }
 
-    void tick() {
+    public void tick() {
         if (asked != null && ++waitedTicks > PATIENCE_TICKS) {
             asked = null;
             sourceChoice++;

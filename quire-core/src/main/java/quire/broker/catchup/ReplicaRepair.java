@@ -4,42 +4,41 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.BrokerStatus.Damage;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
+import quire.broker.replica.LocalJournal;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
 import quire.protocol.CopyMessage;
 
-/** Mends what the store finds damaged in one replica, by copying it from another, whatever role this one has. */
+/** Repairs what the store finds damaged in one replica, by copying it from another, whatever role this one has. */
 public final class ReplicaRepair {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
     private static final int REPLIES_PER_REQUEST = 1;
     private static final int HOPEFUL_TICKS = 10 * Ticks.PER_SECOND;
 
-    private final HostedJournal journal;
+    private final LocalJournal journal;
     private final RangePuller puller;
-    private final DamageTrimmer writeOff;
+    private final DamageTrimmer trimmer;
     private long ticksWithoutHelp;
 
-    public ReplicaRepair(HostedJournal journal, NodeContext node) {
+    public ReplicaRepair(LocalJournal journal, RangePuller puller, DamageTrimmer trimmer) {
         this.journal = journal;
-        this.puller = new RangePuller(journal, node);
-        this.writeOff = new DamageTrimmer(journal, node);
+        this.puller = puller;
+        this.trimmer = trimmer;
     }
 
-    public boolean areUnderWay() {
+    public boolean isUnderWay() {
         return !puller.isDone();
     }
 
     public Damage damage() {
-        if (!areUnderWay()) {
+        if (!isUnderWay()) {
             return Damage.NONE;
         }
         return ticksWithoutHelp < HOPEFUL_TICKS ? Damage.BEING_MENDED : Damage.UNMENDED;
     }
 
     public void onDamaged(OffsetRange range) {
-        if (!areUnderWay()) {
+        if (!isUnderWay()) {
             ticksWithoutHelp = 0;
             LOG.warn(
                     "Journal {} has damaged data on this disk. It won't be served, and is being copied from another replica.",
@@ -47,7 +46,7 @@ public final class ReplicaRepair {
         }
         puller.want(List.of(range), journal.replica().committedEnd());
         puller.pull(() -> REPLIES_PER_REQUEST);
-        writeOff.onDamaged(range);
+        trimmer.onDamaged(range);
     }
 
     /** Returns whether the batches were for a repair, and helped. */
@@ -61,7 +60,7 @@ public final class ReplicaRepair {
     }
 
     public void tick() {
-        if (areUnderWay()) {
+        if (isUnderWay()) {
             ticksWithoutHelp++;
             puller.tick();
             puller.pull(() -> REPLIES_PER_REQUEST);

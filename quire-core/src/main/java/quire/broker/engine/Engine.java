@@ -1,12 +1,10 @@
 package quire.broker.engine;
 
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.broker.Broker;
@@ -16,26 +14,39 @@ import quire.broker.Host;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.broker.ServingState;
+import quire.broker.admission.InFlightWindow;
 import quire.broker.admission.ProducedBatch;
-import quire.broker.capacity.SpaceNotices;
+import quire.broker.admission.SpaceAdmission;
+import quire.broker.admission.WritePathFactory;
+import quire.broker.catchup.CatchUpBudget;
+import quire.broker.journal.BrokerListeners;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
+import quire.broker.journal.LedJournals;
+import quire.broker.link.ControllerContact;
+import quire.broker.link.NodeMessenger;
 import quire.broker.link.SuspectedNodes;
 import quire.broker.metadata.AdminCalls;
+import quire.broker.metadata.CatalogCache;
 import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
+import quire.broker.read.BacklogReads;
+import quire.broker.scheduling.MaintenanceQueue;
+import quire.broker.scheduling.SendScheduler;
+import quire.broker.status.FollowerDelays;
 import quire.broker.status.PreferredLeadershipWait;
-import quire.broker.status.Readiness;
 import quire.broker.status.Telemetry;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NodeInfo;
 import quire.model.Topic;
 import quire.model.Topology;
+import quire.partition.JournalState;
 import quire.protocol.ControlMessage;
 import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
@@ -47,73 +58,106 @@ import quire.storage.Store;
  * host, which calls them on the engine thread.
  */
 public final class Engine implements Broker {
-    private final NodeContext node;
+    private final EngineConfig config;
     private final Host host;
+    private final Store store;
+    private final ClusterState cluster = new ClusterState();
+    private final BrokerListeners listeners = new BrokerListeners();
+    private final LedJournals led = new LedJournals(listeners);
+    private final ControllerContact contact = new ControllerContact();
+    private final SuspectedNodes suspects = new SuspectedNodes();
+    private final Telemetry telemetry;
+    private final NodeMessenger messenger;
+    private final SendScheduler scheduler;
+    private final InFlightWindow window;
+    private final SpaceAdmission spaceAdmission;
+    private final BacklogReads backlogReads;
+    private final CatchUpBudget catchUpBudget;
     private final HostedJournals journals;
     private final MetadataFeed feed;
     private final AdminCalls admin;
     private final ProducerIds producerIds;
     private final HeartbeatResponder heartbeat;
-    private final PreferredLeadershipWait comeback;
     private final RegistrationNotices notices;
-    private final SuspectedNodes suspicions = new SuspectedNodes();
-    private final SpaceNotices spaceNotices = new SpaceNotices(this::note);
+    private final ControllerMessageHandler controller;
+    private final PreferredLeadershipWait leadershipWait;
+    private final NodeStatusTracker status;
     private Topology topology = Topology.EMPTY;
-    private volatile ServingState standing = ServingState.STARTING;
-    private Store.Space space = Store.Space.ENOUGH;
 
     public Engine(EngineConfig config, Host host, Store store) {
-        this.node = new NodeContext(config, host, store);
+        this.config = config;
         this.host = host;
-        this.journals = new HostedJournals(node);
-        this.admin = new AdminCalls(node);
-        this.producerIds = new ProducerIds(node, admin);
-        this.heartbeat = new HeartbeatResponder(node, journals);
-        this.feed = new MetadataFeed(node, journals, this::onMetadata);
-        this.comeback =
+        this.store = store;
+        Catalog catalog = cluster.catalog();
+        var maintenance = new MaintenanceQueue(host.maintenance());
+        var delays = new FollowerDelays();
+        telemetry = new Telemetry(config);
+        messenger = new NodeMessenger(config.self(), host, contact, store::headroom, telemetry);
+        scheduler = new SendScheduler(host.engine());
+
+        window = new InFlightWindow(config.windowBytes());
+        spaceAdmission = new SpaceAdmission(cluster, this::stateIfInSync, messenger, messenger::nextRequestId);
+        backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
+        catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
+        var writePaths = new WritePathFactory(
+                window, spaceAdmission, catalog, store::isBacklogged, host, telemetry, backlogReads::acknowledged);
+        var leaders =
+                new LeaderRoleAssembler(messenger, host, writePaths, backlogReads, delays, telemetry, led, listeners);
+        var assembler = new JournalAssembler(
+                config, host, store, cluster, messenger, leaders, catchUpBudget, maintenance, scheduler, telemetry);
+        journals = new HostedJournals(nodeId(), store, catalog, assembler::create, scheduler, listeners, host::fail);
+
+        var cache = new CatalogCache(catalog, store::space, maintenance, host::saveCatalog);
+        feed = new MetadataFeed(config, cluster, store, host, messenger, cache, telemetry, journals, this::onMetadata);
+        admin = new AdminCalls(cluster, messenger, host.engine());
+        producerIds = new ProducerIds(admin, catalog, contact::isFresh);
+        heartbeat = new HeartbeatResponder(messenger, cluster, journals, delays, telemetry);
+        notices = new RegistrationNotices(config.self(), host::fail);
+        controller =
+                new ControllerMessageHandler(config, contact, messenger, feed, admin, heartbeat, notices, journals);
+
+        leadershipWait =
                 new PreferredLeadershipWait(nodeId(), () -> store.stats().logBytes());
-        this.notices = new RegistrationNotices(config.self(), host::fail);
+        status = new NodeStatusTracker(nodeId(), notices, leadershipWait, telemetry, host::elapsedNanos);
         store.listen(journals);
+    }
+
+    private @Nullable JournalState stateIfInSync(int journal) {
+        boolean inSync = cluster.topology().journal(journal).inSync().contains(config.self());
+        return inSync ? store.replica(journal).state() : null;
     }
 
     /** @param message anything but a {@link ControlMessage.ToController} */
     public void receive(Member from, Message message) {
         if (from.node() != nodeId()) {
-            node.contact().heardPeer();
-            node.telemetry().failovers().heard(from, host.elapsedNanos());
+            contact.heardPeer();
+            telemetry.failovers().heard(from, host.elapsedNanos());
         }
         switch (message) {
             case ReplicationMessage replication ->
-                withJournal(replication.journal(), journal -> journal.receive(from, replication));
+                withJournal(replication.journal(), journal -> journal.roles().receive(from, replication));
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
-            case StoredBytesMessage count -> node.spaceAdmission().receive(from.node(), count);
-            case ControlMessage.Ping ping -> onPing(from.node(), ping);
-            case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
-            case ControlMessage.Rejection rejection -> notices.onRejection(rejection);
-            case ControlMessage.IdClaimed claim -> onIdClaimed(from.node(), claim);
-            case ControlMessage.Outset outset -> feed.onOutset(outset);
-            case ControlMessage.Commit(byte[] changeSet) -> feed.onCommit(from.node(), changeSet);
-            case ControlMessage.Backlog backlog -> feed.onBacklog(backlog);
-            case ControlMessage.AdminReply reply -> admin.onReply(reply);
-            case ControlMessage.Yield request -> withJournal(request.journal(), journal -> journal.onYield(request));
+            case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
+            case ControlMessage.Yield request ->
+                withJournal(request.journal(), journal -> journal.roles().onYield(request));
             case ControlMessage.Knock(boolean answer)
-            when !answer -> node.send(from.node(), new ControlMessage.Knock(true));
-            case ControlMessage.Knock _ -> suspicions.onAnswer(from);
-            default -> {}
+            when !answer -> messenger.send(from.node(), new ControlMessage.Knock(true));
+            case ControlMessage.Knock _ -> suspects.onAnswer(from);
+            default -> controller.receive(from, message, status.space());
         }
-        node.turn().endSoon();
+        scheduler.schedule();
     }
 
     /** Something that only the host could see, such as a message for this node's controller, came from another node. */
     public void heardPeer() {
-        node.contact().heardPeer();
+        contact.heardPeer();
     }
 
     /** A connection to that incarnation has broken. */
     public void onBroken(Member peer) {
-        if (suspicions.onBroken(peer, topology)) {
-            node.telemetry().failovers().onBroken(peer, host.elapsedNanos());
-            node.send(peer.node(), new ControlMessage.Knock(false));
+        if (suspects.onBroken(peer, topology)) {
+            telemetry.failovers().onBroken(peer, host.elapsedNanos());
+            messenger.send(peer.node(), new ControlMessage.Knock(false));
         }
     }
 
@@ -129,46 +173,24 @@ public final class Engine implements Broker {
         }
     }
 
-    private void onPing(int from, ControlMessage.Ping ping) {
-        if (!feed.onPing(from, ping.clusterId(), ping.metadata())) {
-            return;
-        }
-        if (node.contact().onPing(from, ping.term())) {
-            admin.onNewController();
-            journals.all().forEach(HostedJournal::onNewController);
-        }
-        heartbeat.answer(from, ping, space);
-    }
-
-    /** A node that is leaving, or may itself have been replaced, doesn't stand in the other's way. */
-    private void onIdClaimed(int voter, ControlMessage.IdClaimed claim) {
-        if (feed.isRegistered()
-                && node.hearsController()
-                && !heartbeat.isStopping()
-                && !claim.address().equals(node.config().address())) {
-            notices.onDuplicate(claim);
-            node.send(voter, new ControlMessage.IdInUse(claim.claimant(), claim.address()));
-        }
-    }
-
     private void onMetadata() {
         Topology before = topology;
-        topology = node.cluster().topology();
+        topology = cluster.topology();
         if (!topology.equals(before)) {
             host.topologyChanged(topology);
-            node.telemetry().failovers().onMetadata(before, topology, host.elapsedNanos());
+            telemetry.failovers().onMetadata(before, topology, host.elapsedNanos());
             if (feed.isRegistered()) {
                 journals.align(topology);
             } else {
                 journals.leaveAll();
             }
-            if (standing == ServingState.STARTING) {
-                node.contact().onRegistered();
+            if (status.state() == ServingState.STARTING) {
+                contact.onRegistered();
             } else {
-                node.telemetry().timeline().noteChanges(before, topology, host.elapsedNanos());
+                telemetry.timeline().noteChanges(before, topology, host.elapsedNanos());
             }
-            reviewStanding();
-            suspicions.onMetadata(topology);
+            reviewServingState();
+            suspects.onMetadata(topology);
         }
         if (feed.isRegistered()) {
             journals.eraseDeletedTopics(false);
@@ -178,113 +200,82 @@ public final class Engine implements Broker {
 
     /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
     public void tick() {
-        node.contact().tick();
-        suspicions.tick();
+        contact.tick();
+        suspects.tick();
         notices.tick();
         feed.tick();
         admin.tick();
         producerIds.tick();
-        node.catchUpBudget().tick(node.store().unflushedBytes());
-        node.backlogReads().tick();
-        node.window().tick();
-        node.spaceAdmission().tick();
+        catchUpBudget.tick(store.unflushedBytes());
+        backlogReads.tick();
+        window.tick();
+        spaceAdmission.tick();
         journals.all().forEach(HostedJournal::tick);
-        node.store().tick(host.elapsedNanos() / 1_000_000);
-        node.telemetry().tick(host.elapsedNanos());
-        comeback.tick(topology, feed.isRegistered());
-        reviewStanding();
-        space = node.store().space();
-        spaceNotices.tick(space, node.headroom());
-        node.turn().endSoon();
+        store.tick(host.elapsedNanos() / 1_000_000);
+        telemetry.tick(host.elapsedNanos());
+        leadershipWait.tick(topology, feed.isRegistered());
+        reviewServingState();
+        status.tick(store.space(), store.headroom());
+        scheduler.schedule();
     }
 
-    private void reviewStanding() {
-        ServingState now = feed.isRegistered() ? node.contact().servingState() : ServingState.STARTING;
-        if (now == standing) {
-            return;
+    private void reviewServingState() {
+        ServingState now = feed.isRegistered() ? contact.servingState() : ServingState.STARTING;
+        if (status.enter(now)) {
+            listeners.servingStateChanged(now);
+            if (now == ServingState.SERVING) {
+                producerIds.restock();
+            }
         }
-        standing = now;
-        note(
-                switch (now) {
-                    case STARTING -> "This node is no longer registered, and turns clients away until it is";
-                    case SERVING -> "This node is serving clients";
-                    case ADRIFT -> "This node hears no controller; journals with a healthy in-sync set go on";
-                    case ISOLATED -> "This node hears no other node, and turns clients away";
-                });
-        node.listeners().servingStateChanged(now);
-        if (now == ServingState.SERVING) {
-            producerIds.restock();
-        }
-    }
-
-    private void note(String text) {
-        node.telemetry().timeline().noteOwn(text, host.elapsedNanos());
     }
 
     /** Starts passing on this node's journals, ahead of a clean stop. */
     public void beginStop() {
-        heartbeat.announceStop(space);
+        heartbeat.announceStop(status.space());
     }
 
     /** Whether there is nothing left to pass on, or nobody to pass it to. */
     public boolean hasHandedOver() {
         NodeInfo own = topology.node(nodeId());
-        return standing != ServingState.SERVING
+        return status.state() != ServingState.SERVING
                 || (own != null
                         && own.liveness() != NodeInfo.Liveness.LIVE
-                        && journals.all().stream().noneMatch(HostedJournal::isWorthWaitingFor));
+                        && journals.all().stream()
+                                .noneMatch(journal -> journal.roles().isWorthWaitingFor()));
     }
 
     public BrokerStatus status() {
-        List<BrokerStatus.ReplicaStatus> replicas = journals.all().stream()
-                .map(HostedJournal::status)
-                .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
-                .toList();
-        Telemetry telemetry = node.telemetry();
-        return new BrokerStatus(
-                standing,
-                Stream.concat(
-                                notices.rejections().stream(),
-                                Readiness.reasonsAgainst(
-                                        standing, topology.node(nodeId()), replicas, comeback.isUnderWay(topology))
-                                        .stream())
-                        .toList(),
-                notices.duplicates(),
-                space,
-                replicas,
-                telemetry.counters(),
-                telemetry.busiestTenants(),
-                telemetry.timeline().events(host.elapsedNanos()));
+        return status.report(topology, journals.all());
     }
 
     @Override
     public int nodeId() {
-        return node.self().node();
+        return config.self().node();
     }
 
     @Override
     public ServingState servingState() {
-        return standing;
+        return status.state();
     }
 
     @Override
     public ClusterState cluster() {
-        return node.cluster();
+        return cluster;
     }
 
     @Override
     public int controllerId() {
-        return node.contact().node();
+        return contact.node();
     }
 
     @Override
     public @Nullable LedJournal led(int journal) {
-        return node.led(journal);
+        return led.get(journal);
     }
 
     @Override
     public Map<Integer, CompletableFuture<Void>> suspects() {
-        return suspicions.open();
+        return suspects.open();
     }
 
     @Override
@@ -293,9 +284,9 @@ public final class Engine implements Broker {
         host.engine().execute(() -> {
             HostedJournal journal = journals.get(topic.journalOf(partition));
             if (journal == null) {
-                node.refuse(write, Outcome.NOT_LEADER);
+                write.refuse(Outcome.NOT_LEADER, telemetry);
             } else {
-                journal.submit(write);
+                journal.roles().submit(write);
             }
         });
     }
@@ -323,6 +314,6 @@ public final class Engine implements Broker {
 
     @Override
     public void listen(Listener listener) {
-        node.listeners().add(listener);
+        listeners.add(listener);
     }
 }

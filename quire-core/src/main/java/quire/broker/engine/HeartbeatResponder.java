@@ -5,6 +5,10 @@ import java.util.List;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
 import quire.broker.journal.LeaderRole;
+import quire.broker.link.NodeMessenger;
+import quire.broker.status.FollowerDelays;
+import quire.broker.status.Telemetry;
+import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.protocol.ControlMessage;
 import quire.protocol.NodeReport;
@@ -12,16 +16,27 @@ import quire.storage.Store;
 
 /** Answers the controller's pings, each time with a report of how this node and its journals are doing. */
 final class HeartbeatResponder {
-    private final NodeContext node;
+    private final NodeMessenger messenger;
+    private final ClusterState cluster;
     private final HostedJournals journals;
+    private final FollowerDelays followerDelays;
+    private final Telemetry telemetry;
     private boolean stopping;
 
     /** Means nothing to this node, which only keeps it for the next controller. */
     private int relief;
 
-    HeartbeatResponder(NodeContext node, HostedJournals journals) {
-        this.node = node;
+    HeartbeatResponder(
+            NodeMessenger messenger,
+            ClusterState cluster,
+            HostedJournals journals,
+            FollowerDelays followerDelays,
+            Telemetry telemetry) {
+        this.messenger = messenger;
+        this.cluster = cluster;
         this.journals = journals;
+        this.followerDelays = followerDelays;
+        this.telemetry = telemetry;
     }
 
     void answer(int controller, ControlMessage.Ping ping, Store.Space space) {
@@ -38,8 +53,8 @@ final class HeartbeatResponder {
     /** Doesn't wait for the next ping. */
     void announceStop(Store.Space space) {
         stopping = true;
-        if (node.contact().node() != JournalRow.NOBODY) {
-            sendPong(node.contact().node(), space);
+        if (messenger.controller() != JournalRow.NOBODY) {
+            sendPong(messenger.controller(), space);
         }
     }
 
@@ -47,21 +62,16 @@ final class HeartbeatResponder {
         List<NodeReport.Load> loads = new ArrayList<>();
         List<Integer> holed = new ArrayList<>();
         for (HostedJournal journal : journals.all()) {
-            LeaderRole leadership = journal.leadership();
-            if (leadership != null) {
-                loads.add(leadership.load());
+            LeaderRole leading = journal.roles().leading();
+            if (leading != null) {
+                loads.add(leading.load());
             }
             if (journal.hasHoles()) {
                 holed.add(journal.id());
             }
         }
         var report = new NodeReport(
-                loads,
-                node.followerDelays().take(),
-                node.telemetry().takeCommits(),
-                relief,
-                space == Store.Space.ENOUGH,
-                holed);
-        node.send(controller, new ControlMessage.Pong(stopping, node.cluster().version(), report));
+                loads, followerDelays.take(), telemetry.takeCommits(), relief, space == Store.Space.ENOUGH, holed);
+        messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report));
     }
 }

@@ -33,7 +33,7 @@ public final class BrokerListeners implements Broker.Listener {
     }
 
     @Override
-    public void servingStateChanged(ServingState standing) {
-        all.forEach(listener -> listener.servingStateChanged(standing));
+    public void servingStateChanged(ServingState state) {
+        all.forEach(listener -> listener.servingStateChanged(state));
     }
 }

@@ -1,31 +1,39 @@
 package quire.broker.journal;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.catchup.CatchUp;
+import quire.broker.catchup.CatchUpBudget;
+import quire.broker.catchup.RangePuller;
 import quire.broker.catchup.TrimPollTimer;
-import quire.broker.engine.NodeContext;
+import quire.broker.replica.LocalJournal;
 import quire.model.Ticks;
 import quire.partition.JournalState;
 import quire.protocol.CopyMessage;
 import quire.protocol.ReplicationMessage;
-import quire.replication.JournalClock;
 import quire.replication.JournalFollower;
+import quire.replication.Surroundings;
 
 /** This node's time as a follower of one leader: streaming its tail, or copying partitions when too far behind for that. */
-final class FollowerRole {
+public final class FollowerRole {
     private static final int ROUND_GAP_TICKS = 2 * Ticks.PER_SECOND;
 
-    private final HostedJournal journal;
-    private final NodeContext node;
+    private final LocalJournal journal;
+    private final Surroundings surroundings;
+    private final CatchUpBudget budget;
+    private final Supplier<RangePuller> pullers;
     private final JournalFollower follower;
-    private final TrimPollTimer roomSearch = new TrimPollTimer();
+    private final TrimPollTimer trimPoll = new TrimPollTimer();
     private @Nullable CatchUp catchUp;
     private int ticksSinceRound = ROUND_GAP_TICKS;
 
-    FollowerRole(HostedJournal journal, JournalClock clock, NodeContext node) {
+    public FollowerRole(
+            LocalJournal journal, Surroundings surroundings, CatchUpBudget budget, Supplier<RangePuller> pullers) {
         this.journal = journal;
-        this.node = node;
-        this.follower = new JournalFollower(journal.row(), journal.replica(), clock, node);
+        this.surroundings = surroundings;
+        this.budget = budget;
+        this.pullers = pullers;
+        this.follower = new JournalFollower(journal.row(), journal.replica(), journal.clock(), surroundings);
         // The leader's probe may have come before this node knew of the epoch.
         follower.describeLog();
     }
@@ -34,7 +42,7 @@ final class FollowerRole {
         return catchUp != null;
     }
 
-    void receive(ReplicationMessage message) {
+    public void receive(ReplicationMessage message) {
         switch (message) {
             case ReplicationMessage.Append append -> {
                 // The leader can stream after all, and commits may be waiting for this replica.
@@ -47,21 +55,22 @@ final class FollowerRole {
             case ReplicationMessage.Probe _ -> follower.describeLog();
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
-                catchUp = new CatchUp(journal, node, ticksSinceRound >= ROUND_GAP_TICKS);
+                catchUp = new CatchUp(journal, surroundings, budget, pullers.get(), ticksSinceRound >= ROUND_GAP_TICKS);
                 catchUp.proceed();
             }
             default -> {}
         }
     }
 
-    void receive(CopyMessage message) {
+    /** Returns whether the replica has jumped to a copied state. */
+    public boolean receive(CopyMessage message) {
         if (message instanceof CopyMessage.State later && missesTrims()) {
             journal.replica().trimEarly(JournalState.decode(later.encoded()));
-            roomSearch.answered(later.encoded().length);
-            return;
+            trimPoll.answered(later.encoded().length);
+            return false;
         }
         if (catchUp == null) {
-            return;
+            return false;
         }
         if (message instanceof CopyMessage.State state) {
             catchUp.onState(state);
@@ -69,15 +78,18 @@ final class FollowerRole {
             catchUp.onBatches(batches);
         }
         JournalState copied = catchUp.result();
-        if (copied != null) {
-            // A log that already holds that much may hold acknowledged entries after it, which must stay.
-            if (!JournalFollower.holds(journal.replica(), copied.position(), copied.epoch())) {
-                journal.install(copied);
-            }
-            end();
-            ticksSinceRound = 0;
-            follower.describeLog();
+        if (copied == null) {
+            return false;
         }
+        // A log that already holds that much may hold acknowledged entries after it, which must stay.
+        boolean jumps = !JournalFollower.holds(journal.replica(), copied.position(), copied.epoch());
+        if (jumps) {
+            journal.install(copied);
+        }
+        end();
+        ticksSinceRound = 0;
+        follower.describeLog();
+        return jumps;
     }
 
     void onFlushed() {
@@ -85,7 +97,7 @@ final class FollowerRole {
     }
 
     private boolean isLeftOutFull() {
-        return node.isDiskFull() && !journal.row().inSync().contains(node.self());
+        return surroundings.isDiskFull() && !journal.row().inSync().contains(journal.self());
     }
 
     /**
@@ -96,20 +108,20 @@ final class FollowerRole {
         return isLeftOutFull() || (catchUp != null && !catchUp.hasBegun());
     }
 
-    private void lookForRoom() {
-        if (roomSearch.tick(missesTrims())) {
-            node.send(
+    private void pollForTrims() {
+        if (trimPoll.tick(missesTrims())) {
+            surroundings.send(
                     journal.row().leader(),
                     new CopyMessage.WantState(journal.id(), journal.row().lossEpoch()));
         }
         // Copies that await an install never expire, and may be what fills the disk.
-        if (isLeftOutFull() && roomSearch.hasLasted()) {
+        if (isLeftOutFull() && trimPoll.hasLasted()) {
             end();
         }
     }
 
-    void tick() {
-        lookForRoom();
+    public void tick() {
+        pollForTrims();
         if (catchUp != null) {
             catchUp.tick();
         } else if (ticksSinceRound < ROUND_GAP_TICKS) {
@@ -118,10 +130,10 @@ final class FollowerRole {
     }
 
     /** Ends any copying. */
-    void end() {
+    public void end() {
         if (catchUp != null) {
             catchUp = null;
-            node.catchUpBudget().finish(journal.id());
+            budget.finish(journal.id());
             journal.replica().abandonCopies();
         }
     }

@@ -20,7 +20,7 @@ final class HandoverGracePeriod {
 
     /** Ends the leadership now or soon. */
     void begin(LeaderRole ended) {
-        if (latestEpochHeard > ended.epoch() || !ended.isDrainedForHandover()) {
+        if (latestEpochHeard > ended.log().epoch() || !ended.log().isDrainedForHandover()) {
             ended.end();
         } else {
             outgoing = ended;
@@ -43,7 +43,7 @@ final class HandoverGracePeriod {
     /** Must come before the message is acted on. It may also come before this node has heard of that epoch. */
     void onMessageOf(int epoch) {
         latestEpochHeard = Math.max(latestEpochHeard, epoch);
-        if (outgoing != null && epoch > outgoing.epoch()) {
+        if (outgoing != null && epoch > outgoing.log().epoch()) {
             end();
         }
     }

@@ -7,10 +7,13 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quire.broker.engine.NodeContext;
+import quire.broker.Broker;
+import quire.broker.scheduling.SendScheduler;
 import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.Entry;
@@ -27,13 +30,32 @@ import quire.storage.Store;
 public final class HostedJournals implements Store.Listener, ClusterState.Observer {
     private static final Logger LOG = LoggerFactory.getLogger(HostedJournals.class);
 
-    private final NodeContext node;
+    private final int self;
+    private final Store store;
+    private final Catalog catalog;
+    private final Function<JournalRow, HostedJournal> factory;
+    private final SendScheduler scheduler;
+    private final Broker.Listener listeners;
+    private final Consumer<String> stopNode;
     private final Int2ObjectOpenHashMap<HostedJournal> hosted = new Int2ObjectOpenHashMap<>();
-    /** The store looks for holes as soon as it opens, which is before the node has registered and can mend them. */
+    /** The store looks for holes as soon as it opens, which is before the node has registered and can repair them. */
     private final Map<Integer, Set<OffsetRange>> earlyDamage = new HashMap<>();
 
-    public HostedJournals(NodeContext node) {
-        this.node = node;
+    public HostedJournals(
+            int self,
+            Store store,
+            Catalog catalog,
+            Function<JournalRow, HostedJournal> factory,
+            SendScheduler scheduler,
+            Broker.Listener listeners,
+            Consumer<String> stopNode) {
+        this.self = self;
+        this.store = store;
+        this.catalog = catalog;
+        this.factory = factory;
+        this.scheduler = scheduler;
+        this.listeners = listeners;
+        this.stopNode = stopNode;
     }
 
     @Nullable
@@ -47,13 +69,11 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
 
     /** Only for a node that is registered, whose table is then newer than its disk. */
     public void align(Topology topology) {
-        Set<Integer> onDisk = Set.copyOf(node.store().journals());
+        Set<Integer> onDisk = Set.copyOf(store.journals());
         // Such a journal was made in a history whose loss an operator has accepted.
-        node.store().journals().stream()
-                .filter(id -> id >= topology.journals().size())
-                .forEach(this::drop);
+        store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::drop);
         for (JournalRow row : topology.journals()) {
-            boolean belongsHere = row.replicas().contains(node.self().node());
+            boolean belongsHere = row.replicas().contains(self);
             if (onDisk.contains(row.id()) && (!belongsHere || predatesLoss(row))) {
                 drop(row.id());
             }
@@ -61,9 +81,9 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
             if (journal != null) {
                 journal.onMetadata(row);
             } else if (belongsHere) {
-                journal = new HostedJournal(row, node);
+                journal = factory.apply(row);
                 hosted.put(row.id(), journal);
-                journal.takeRole();
+                journal.roles().takeRole();
                 earlyDamage.getOrDefault(row.id(), Set.of()).forEach(journal::onDamaged);
             }
         }
@@ -79,22 +99,22 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         if (row.lossEpoch() == 0 || (journal != null && journal.row().lossEpoch() == row.lossEpoch())) {
             return false;
         }
-        Replica replica = node.store().replica(row.id());
-        return !row.isChosenAfterLoss(node.self().node()) && replica.epochBefore(replica.end()) < row.lossEpoch();
+        Replica replica = store.replica(row.id());
+        return !row.isChosenAfterLoss(self) && replica.epochBefore(replica.end()) < row.lossEpoch();
     }
 
     private void drop(int id) {
         earlyDamage.remove(id);
         HostedJournal journal = hosted.remove(id);
         if (journal != null) {
-            journal.leaveRole();
+            journal.roles().leaveRole();
         }
         LOG.info("Dropping this node's replica of journal {}", id);
-        node.store().drop(id);
+        store.drop(id);
     }
 
     public void leaveAll() {
-        hosted.values().forEach(HostedJournal::leaveRole);
+        hosted.values().forEach(journal -> journal.roles().leaveRole());
         hosted.clear();
     }
 
@@ -103,7 +123,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         if (before != null) {
             reconsiderRetention(before);
         }
-        node.listeners().topicChanged(before, after);
+        listeners.topicChanged(before, after);
     }
 
     /** A change of the default visits every partition here, once, since any of them may now be due sooner. */
@@ -112,7 +132,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         if (tenant.equals(Tenant.DEFAULTS)) {
             hosted.values().forEach(journal -> journal.retention().rescheduleAll());
         } else {
-            node.cluster().catalog().topicsOf(tenant).forEach(this::reconsiderRetention);
+            catalog.topicsOf(tenant).forEach(this::reconsiderRetention);
         }
     }
 
@@ -129,9 +149,9 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     public void flushed(int id) {
         HostedJournal journal = hosted.get(id);
         if (journal != null) {
-            journal.onFlushed();
+            journal.roles().onFlushed();
         }
-        node.turn().endSoon();
+        scheduler.schedule();
     }
 
     @Override
@@ -147,8 +167,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     }
 
     public void eraseDeletedTopics(boolean evenIfSeen) {
-        Catalog catalog = node.cluster().catalog();
-        node.store().erase(catalog.deletions(), id -> catalog.isDeleted(Topic.numberOf(id)), evenIfSeen);
+        store.erase(catalog.deletions(), id -> catalog.isDeleted(Topic.numberOf(id)), evenIfSeen);
     }
 
     @Override
@@ -163,8 +182,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
 
     @Override
     public void failed(IOException cause) {
-        node.host()
-                .fail("writing to the disk failed (" + cause.getMessage()
-                        + "); check the disk, then start the node again and it will catch up");
+        stopNode.accept("writing to the disk failed (" + cause.getMessage()
+                + "); check the disk, then start the node again and it will catch up");
     }
 }

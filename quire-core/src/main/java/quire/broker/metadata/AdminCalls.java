@@ -8,14 +8,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import quire.broker.engine.NodeContext;
+import quire.broker.link.NodeMessenger;
 import quire.broker.metadata.AdminCallQueue.Exchange;
 import quire.controller.admin.AdminCallers;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
 import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Ticks;
 import quire.protocol.ControlMessage.AdminReply;
@@ -25,20 +27,24 @@ public final class AdminCalls {
     private static final int REPEAT_TICKS = 2 * Ticks.PER_SECOND;
     private static final int SYNC_TIMEOUT_MILLIS = 1000;
 
-    private final NodeContext node;
-    private final Map<String, AdminCallQueue> lines = new LinkedHashMap<>();
+    private final ClusterState cluster;
+    private final NodeMessenger messenger;
+    private final Executor engine;
+    private final Map<String, AdminCallQueue> queues = new LinkedHashMap<>();
     private final AdminCallQueue syncs = new AdminCallQueue(AdminCallers.NODE);
     private final AdminCallQueue producerIds = new AdminCallQueue(AdminCallers.NODE);
 
-    /** The lines that have a request out, by its id, oldest first. */
+    /** The queues that have a request out, by its id, oldest first. */
     private final SequencedMap<Long, AdminCallQueue> asking = new LinkedHashMap<>();
 
     private final List<CompletableFuture<Boolean>> nextSync = new ArrayList<>();
     private boolean syncing;
     private long tick;
 
-    public AdminCalls(NodeContext node) {
-        this.node = node;
+    public AdminCalls(ClusterState cluster, NodeMessenger messenger, Executor engine) {
+        this.cluster = cluster;
+        this.messenger = messenger;
+        this.engine = engine;
     }
 
     public void call(List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
@@ -46,12 +52,12 @@ public final class AdminCalls {
             done.accept(List.of());
             return;
         }
-        Catalog catalog = node.cluster().catalog();
+        Catalog catalog = cluster.catalog();
         String caller = AdminCallers.of(commands, catalog);
         int most = AdminCallers.mostCommandsAtOnce(caller, catalog.tenants());
-        AdminCallQueue line = lines.computeIfAbsent(caller, AdminCallQueue::new);
-        if (line.waitingCommands() + commands.size() <= most) {
-            enqueue(line, commands, timeoutMillis, done);
+        AdminCallQueue queue = queues.computeIfAbsent(caller, AdminCallQueue::new);
+        if (queue.waitingCommands() + commands.size() <= most) {
+            enqueue(queue, commands, timeoutMillis, done);
             return;
         }
         AdminResult refusal = commands.size() > most
@@ -64,23 +70,23 @@ public final class AdminCalls {
         enqueue(producerIds, List.of(new AdminCommand.ReserveProducerIds(count)), timeoutMillis, done);
     }
 
-    /** Answers come on a later task, since a caller that calls again at once would find its line half changed. */
+    /** Answers come on a later task, since a caller that calls again at once would find its queue half changed. */
     private void enqueue(
-            AdminCallQueue line, List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
-        line.add(
+            AdminCallQueue queue, List<AdminCommand> commands, long timeoutMillis, Consumer<List<AdminResult>> done) {
+        queue.add(
                 commands,
                 tick + Ticks.ofMillis(Math.min(timeoutMillis, Integer.MAX_VALUE)),
-                results -> node.host().engine().execute(() -> done.accept(results)));
-        proceed(line);
+                results -> engine.execute(() -> done.accept(results)));
+        proceed(queue);
     }
 
-    private void proceed(AdminCallQueue line) {
-        while (line.exchange() == null && !line.isIdle()) {
-            long id = node.nextRequestId();
+    private void proceed(AdminCallQueue queue) {
+        while (queue.exchange() == null && !queue.isIdle()) {
+            long id = messenger.nextRequestId();
             long floor = asking.isEmpty() ? id : asking.firstEntry().getKey();
-            if (line.begin(id, floor, tick) != null) {
-                asking.put(id, line);
-                send(line);
+            if (queue.begin(id, floor, tick) != null) {
+                asking.put(id, queue);
+                send(queue);
             }
         }
     }
@@ -98,17 +104,21 @@ public final class AdminCalls {
         syncing = true;
         List<CompletableFuture<Boolean>> served = List.copyOf(nextSync);
         nextSync.clear();
-        enqueue(syncs, List.of(new AdminCommand.Sync()), node.hearsController() ? SYNC_TIMEOUT_MILLIS : 0, results -> {
-            syncing = false;
-            served.forEach(result -> result.complete(results.getFirst().isOk()));
-            startSync();
-        });
+        enqueue(
+                syncs,
+                List.of(new AdminCommand.Sync()),
+                messenger.hearsController() ? SYNC_TIMEOUT_MILLIS : 0,
+                results -> {
+                    syncing = false;
+                    served.forEach(result -> result.complete(results.getFirst().isOk()));
+                    startSync();
+                });
     }
 
     public void onReply(AdminReply reply) {
-        if (asking.get(reply.id()) instanceof AdminCallQueue line && line.exchange() instanceof Exchange exchange) {
+        if (asking.get(reply.id()) instanceof AdminCallQueue queue && queue.exchange() instanceof Exchange exchange) {
             exchange.reply = exchange.reply == null ? reply : exchange.reply;
-            answerIfReady(line);
+            answerIfReady(queue);
         }
     }
 
@@ -116,13 +126,13 @@ public final class AdminCalls {
         List.copyOf(asking.values()).forEach(this::answerIfReady);
     }
 
-    private void answerIfReady(AdminCallQueue line) {
-        if (line.exchange() instanceof Exchange exchange
+    private void answerIfReady(AdminCallQueue queue) {
+        if (queue.exchange() instanceof Exchange exchange
                 && exchange.reply instanceof AdminReply reply
-                && reply.version() <= node.cluster().version()) {
+                && reply.version() <= cluster.version()) {
             asking.remove(reply.id());
-            line.finish(exchange, reply.results());
-            proceed(line);
+            queue.finish(exchange, reply.results());
+            proceed(queue);
         }
     }
 
@@ -133,23 +143,23 @@ public final class AdminCalls {
     public void tick() {
         tick++;
         for (long id : List.copyOf(asking.keySet())) {
-            AdminCallQueue line = Objects.requireNonNull(asking.get(id));
-            line.expire(tick);
-            if (!(line.exchange() instanceof Exchange exchange)) {
+            AdminCallQueue queue = Objects.requireNonNull(asking.get(id));
+            queue.expire(tick);
+            if (!(queue.exchange() instanceof Exchange exchange)) {
                 asking.remove(id);
-                proceed(line);
+                proceed(queue);
             } else if ((tick - exchange.sentTick) % REPEAT_TICKS == 0) {
-                send(line);
+                send(queue);
             }
         }
-        lines.values().removeIf(AdminCallQueue::isIdle);
+        queues.values().removeIf(AdminCallQueue::isIdle);
     }
 
-    private void send(AdminCallQueue line) {
-        if (line.exchange() instanceof Exchange exchange
+    private void send(AdminCallQueue queue) {
+        if (queue.exchange() instanceof Exchange exchange
                 && exchange.reply == null
-                && node.contact().node() != JournalRow.NOBODY) {
-            node.send(node.contact().node(), exchange.request);
+                && messenger.controller() != JournalRow.NOBODY) {
+            messenger.send(messenger.controller(), exchange.request);
         }
     }
 }

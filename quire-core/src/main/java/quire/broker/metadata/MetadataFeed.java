@@ -4,7 +4,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import quire.broker.engine.NodeContext;
+import quire.broker.EngineConfig;
+import quire.broker.Host;
+import quire.broker.link.NodeMessenger;
+import quire.broker.status.Telemetry;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
@@ -17,18 +20,23 @@ import quire.protocol.ControlMessage.Knock;
 import quire.protocol.ControlMessage.Offer;
 import quire.protocol.ControlMessage.Outset;
 import quire.protocol.ControlMessage.Pull;
+import quire.storage.Store;
 
 /** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
 public final class MetadataFeed {
     private static final int HELLO_TICKS = 2;
     private static final int PULL_PATIENCE_TICKS = Ticks.PER_SECOND;
 
-    private final NodeContext node;
+    private final EngineConfig config;
     private final ClusterState cluster;
+    private final Store store;
+    private final Host host;
+    private final NodeMessenger messenger;
+    private final CatalogCache cache;
+    private final Telemetry telemetry;
     private final ClusterState.Observer topics;
     private final Runnable onAdvance;
     private final Set<Integer> foreignVoters = new HashSet<>();
-    private final CatalogCache cache;
     private final LocalHistory history;
     /** What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. */
     private CatalogImage saved;
@@ -38,40 +46,52 @@ public final class MetadataFeed {
     private int pulledFrom;
     private long offeredVersion;
 
-    public MetadataFeed(NodeContext node, ClusterState.Observer topics, Runnable onAdvance) {
-        this.node = node;
-        this.cluster = node.cluster();
+    public MetadataFeed(
+            EngineConfig config,
+            ClusterState cluster,
+            Store store,
+            Host host,
+            NodeMessenger messenger,
+            CatalogCache cache,
+            Telemetry telemetry,
+            ClusterState.Observer topics,
+            Runnable onAdvance) {
+        this.config = config;
+        this.cluster = cluster;
+        this.store = store;
+        this.host = host;
+        this.messenger = messenger;
+        this.cache = cache;
+        this.telemetry = telemetry;
         this.topics = topics;
         this.onAdvance = onAdvance;
-        this.cache = new CatalogCache(node);
-        this.history = new LocalHistory(node.self(), cluster, node.store(), node.host());
-        this.saved = CatalogImage.decode(node.host().savedCatalog());
+        this.history = new LocalHistory(config.self(), cluster, store, host);
+        this.saved = CatalogImage.decode(host.savedCatalog());
     }
 
     /** An incarnation is random, so metadata that names this one is newer than anything the disk may remember. */
     public boolean isRegistered() {
-        return cluster.topology().isRegistered(node.self());
+        return cluster.topology().isRegistered(config.self());
     }
 
     public void tick() {
         cache.tick();
-        if (tick++ % HELLO_TICKS != 0 || (isRegistered() && node.hearsController() && !isPullOverdue())) {
+        if (tick++ % HELLO_TICKS != 0 || (isRegistered() && messenger.hearsController() && !isPullOverdue())) {
             return;
         }
         Hello hello = hello();
-        node.config().voters().forEach(voter -> node.send(voter, hello));
+        config.voters().forEach(voter -> messenger.send(voter, hello));
         if (isRegistered()) {
             cluster.topology().journals().stream()
-                    .filter(row -> row.replicas().contains(node.self().node()))
+                    .filter(row -> row.replicas().contains(config.self().node()))
                     .flatMap(row -> row.replicas().stream())
                     .distinct()
-                    .forEach(peer -> node.send(peer, new Knock(false)));
+                    .forEach(peer -> messenger.send(peer, new Knock(false)));
         }
     }
 
     private Hello hello() {
-        return new Hello(
-                node.store().clusterId(), node.config().address(), node.config().rack(), history.describe());
+        return new Hello(store.clusterId(), config.address(), config.rack(), history.describe());
     }
 
     /** Returns false if the controller belongs to another cluster. One that knows less than this node is told so. */
@@ -80,7 +100,7 @@ public final class MetadataFeed {
             return false;
         }
         if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
-            node.send(controller, hello());
+            messenger.send(controller, hello());
         }
         return true;
     }
@@ -92,7 +112,7 @@ public final class MetadataFeed {
 
     /** A voter has metadata up to a version. Returns false if it belongs to another cluster. */
     private boolean onOffer(int voter, long clusterId, long version) {
-        if (node.store().clusterId() != 0 && node.store().clusterId() != clusterId) {
+        if (store.clusterId() != 0 && store.clusterId() != clusterId) {
             onForeignNode(voter);
             return false;
         }
@@ -102,7 +122,8 @@ public final class MetadataFeed {
             pulledFrom = voter;
             offeredVersion = version;
             pullAgainTick = tick + PULL_PATIENCE_TICKS;
-            node.send(voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.bookmark()));
+            messenger.send(
+                    voter, cluster.version() == 0 ? new FirstPull(saved.digests()) : new Pull(cluster.bookmark()));
         }
         return true;
     }
@@ -114,20 +135,19 @@ public final class MetadataFeed {
 
     /** It takes most of the voters to show that this disk is the odd one out. */
     public void onForeignNode(int id) {
-        List<Integer> voters = node.config().voters();
+        List<Integer> voters = config.voters();
         if (!isRegistered()
                 && voters.contains(id)
                 && foreignVoters.add(id)
                 && 2 * foreignVoters.size() > voters.size()) {
-            node.host()
-                    .fail(
-                            "this data directory belongs to another cluster than the controllers given; use the right directory, or an empty one");
+            host.fail(
+                    "this data directory belongs to another cluster than the controllers given; use the right directory, or an empty one");
         }
     }
 
     public void onCommit(int from, byte[] changeSet) {
         // Commits are pushed unasked, so one may be from another cluster's controller that knew a node at this address.
-        if (from == node.contact().node() && cluster.version() > 0) {
+        if (from == messenger.controller() && cluster.version() > 0) {
             advance(new Backlog(new byte[0], List.of(changeSet)));
         }
     }
@@ -137,8 +157,7 @@ public final class MetadataFeed {
             return;
         }
         pullAgainTick = 0;
-        node.telemetry().metadataBytes +=
-                outset.outline().length + outset.rows().bytes();
+        telemetry.metadataBytes += outset.outline().length + outset.rows().bytes();
         Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
         if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
             saved = CatalogImage.EMPTY;
@@ -157,13 +176,13 @@ public final class MetadataFeed {
     private void advance(Backlog backlog) {
         long version = cluster.version();
         if (backlog.snapshot().length > 0) {
-            node.telemetry().metadataBytes += backlog.snapshot().length;
+            telemetry.metadataBytes += backlog.snapshot().length;
             cluster.advanceTo(backlog.snapshot(), topics);
         }
         for (byte[] changeSet : backlog.changeSets()) {
-            node.telemetry().metadataBytes += changeSet.length;
+            telemetry.metadataBytes += changeSet.length;
             if (cluster.apply(ChangeSet.decode(changeSet), topics)) {
-                node.telemetry().metadataCommits++;
+                telemetry.metadataCommits++;
             }
         }
         if (cluster.version() != version) {
@@ -172,8 +191,8 @@ public final class MetadataFeed {
     }
 
     private void advanced() {
-        if (node.store().clusterId() == 0) {
-            node.store().joinCluster(cluster.clusterId());
+        if (store.clusterId() == 0) {
+            store.joinCluster(cluster.clusterId());
         }
         if (isRegistered()) {
             history.advanced();

@@ -3,7 +3,8 @@ package quire.broker.metadata;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import quire.broker.engine.NodeContext;
+import java.util.function.BooleanSupplier;
+import quire.model.Catalog;
 import quire.model.Ticks;
 
 /**
@@ -18,8 +19,9 @@ public final class ProducerIds {
     private static final int TIMEOUT_MILLIS = 2000;
     private static final int FRESH_TICKS = 60 * Ticks.PER_SECOND;
 
-    private final NodeContext node;
     private final AdminCalls admin;
+    private final Catalog catalog;
+    private final BooleanSupplier hearsController;
     private final ArrayDeque<CompletableFuture<OptionalLong>> wanting = new ArrayDeque<>();
     private boolean reserving;
     private int blockSize = IDS_PER_BLOCK;
@@ -27,14 +29,15 @@ public final class ProducerIds {
     private long limit;
     private long ageTicks;
 
-    public ProducerIds(NodeContext node, AdminCalls admin) {
-        this.node = node;
+    public ProducerIds(AdminCalls admin, Catalog catalog, BooleanSupplier hearsController) {
         this.admin = admin;
+        this.catalog = catalog;
+        this.hearsController = hearsController;
     }
 
     public void take(CompletableFuture<OptionalLong> result) {
         wanting.add(result);
-        if (!isDated() || !node.hearsController()) {
+        if (!isDated() || !hearsController.getAsBoolean()) {
             handOut();
         }
         restock();
@@ -70,7 +73,7 @@ public final class ProducerIds {
     }
 
     private boolean isDated() {
-        return ageTicks > FRESH_TICKS || next < node.cluster().catalog().firstProducerIdAfterRebirths();
+        return ageTicks > FRESH_TICKS || next < catalog.firstProducerIdAfterRebirths();
     }
 
     private void handOut() {

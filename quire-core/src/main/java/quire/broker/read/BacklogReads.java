@@ -52,7 +52,7 @@ public final class BacklogReads {
     private final LongSupplier nanos;
     private final FairQueue<Waiting> waiting = new FairQueue<>();
     private final Set<Fetch> unstarted = new LinkedHashSet<>();
-    private final CatchUpReadCredits pursuits = new CatchUpReadCredits();
+    private final CatchUpReadCredits credits = new CatchUpReadCredits();
     private final BacklogPace pace;
     private volatile boolean areReadsWaiting;
     private boolean wereReadsHeldBack;
@@ -82,14 +82,14 @@ public final class BacklogReads {
     }
 
     synchronized boolean hasEarned(Consumer consumer) {
-        return pursuits.hasEarned(consumer.partitionId, consumer.offset, consumer.bytesEver.getAsLong());
+        return credits.hasEarned(consumer.partitionId, consumer.offset, consumer.bytesEver.getAsLong());
     }
 
     private synchronized void noteProgress(Consumer consumer, List<CommittedBatch> batches, boolean isOnCredit) {
         CommittedBatch last = batches.getLast();
         long bytes =
                 last.bytesBefore() + last.bytes().length - batches.getFirst().bytesBefore();
-        pursuits.advance(consumer.partitionId, consumer.offset, last.endOffset(), isOnCredit ? bytes : 0);
+        credits.advance(consumer.partitionId, consumer.offset, last.endOffset(), isOnCredit ? bytes : 0);
     }
 
     private void enqueue(String tenant, int cost, Waiting read) {

@@ -5,14 +5,14 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.HostedJournal;
-import quire.broker.journal.LeaderRole;
+import quire.broker.replica.LeaderLog;
+import quire.broker.retention.TrimPoint;
 import quire.model.CommittedBatch;
 import quire.model.Headroom;
 import quire.model.OffsetRange;
@@ -24,31 +24,31 @@ import quire.storage.BatchInfo;
 import quire.storage.Replica;
 
 /**
- * A {@link LeaderRole} as other threads see it. It reads the replica's committed state where it is called, the disk on
+ * A {@code LeaderRole} as other threads see it. It reads the replica's committed state where it is called, the disk on
  * the reader threads, and goes to the engine thread for all else.
  */
 public final class LeaderView implements LedJournal {
     /** What a read from disk costs besides its bytes. */
     private static final int READ_COST = 16 << 10;
 
-    private final LeaderRole leadership;
-    private final HostedJournal journal;
+    private final LeaderLog log;
     private final Replica replica;
-    private final NodeContext node;
+    private final BacklogReads backlogReads;
+    private final Executor engine;
     /** Only followers set their clocks, so this keeps step with the original, and any thread may read it. */
     private final JournalClock clock;
 
-    public LeaderView(LeaderRole leadership, HostedJournal journal, JournalClock clock, NodeContext node) {
-        this.leadership = leadership;
-        this.journal = journal;
-        this.replica = journal.replica();
-        this.node = node;
+    public LeaderView(LeaderLog log, Replica replica, JournalClock clock, BacklogReads backlogReads, Executor engine) {
+        this.log = log;
+        this.replica = replica;
+        this.backlogReads = backlogReads;
+        this.engine = engine;
         this.clock = clock.copy();
     }
 
     @Override
     public int epoch() {
-        return leadership.epoch();
+        return log.epoch();
     }
 
     @Override
@@ -80,13 +80,13 @@ public final class LeaderView implements LedJournal {
 
     @Override
     public boolean isOutOfSpace() {
-        return leadership.headroom() == Headroom.EXHAUSTED;
+        return log.headroom() == Headroom.EXHAUSTED;
     }
 
     @Override
     public CompletableFuture<Boolean> confirm() {
         CompletableFuture<Boolean> result = new CompletableFuture<>();
-        node.host().engine().execute(() -> leadership.confirm(result));
+        engine.execute(() -> log.confirm(result));
         return result;
     }
 
@@ -105,17 +105,16 @@ public final class LeaderView implements LedJournal {
     public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
         long id = topic.partitionId(partition);
         int cost = READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retainedBytes(id));
-        return node.backlogReads()
-                .fetch(
-                        topic.tenant(),
-                        cost,
-                        consumerAt(id, offset),
-                        () -> replica.read(new OffsetRange(id, offset, nextOffset(id)), maxBytes));
+        return backlogReads.fetch(
+                topic.tenant(),
+                cost,
+                consumerAt(id, offset),
+                () -> replica.read(new OffsetRange(id, offset, nextOffset(id)), maxBytes));
     }
 
     @Override
     public boolean isReadUrgent(long partitionId, long offset) {
-        return node.backlogReads().hasEarned(consumerAt(partitionId, offset));
+        return backlogReads.hasEarned(consumerAt(partitionId, offset));
     }
 
     private BacklogReads.Consumer consumerAt(long partitionId, long offset) {
@@ -128,12 +127,11 @@ public final class LeaderView implements LedJournal {
     @Override
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(
             Topic topic, int partition, long offset, long timestamp) {
-        return node.backlogReads()
-                .submit(
-                        topic.tenant(),
-                        READ_COST,
-                        () -> Optional.ofNullable(
-                                replica.firstBatchWithTimestamp(topic.partitionId(partition), offset, timestamp)));
+        return backlogReads.submit(
+                topic.tenant(),
+                READ_COST,
+                () -> Optional.ofNullable(
+                        replica.firstBatchWithTimestamp(topic.partitionId(partition), offset, timestamp)));
     }
 
     @Override
@@ -154,7 +152,7 @@ public final class LeaderView implements LedJournal {
             return CompletableFuture.completedFuture(
                     new EpochEnd(batch.epoch(), batch.baseOffset() + batch.recordCount()));
         }
-        return node.backlogReads().submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
+        return backlogReads.submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
     }
 
     private EpochEnd searchEpochEnd(long partitionId, int epoch) throws IOException {
@@ -168,12 +166,9 @@ public final class LeaderView implements LedJournal {
     @Override
     public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
         return CompletableFuture.supplyAsync(
-                        () -> journal.retention().cutAt(topic.partitionId(partition), startOffset),
-                        node.host().engine())
-                .thenCompose(cut -> node.backlogReads().submit(topic.tenant(), READ_COST, () -> cut.locate(replica)))
-                .thenComposeAsync(
-                        trim -> leadership.appendControl(new Payload.Trims(List.of(trim))),
-                        node.host().engine())
+                        () -> TrimPoint.at(replica, topic.partitionId(partition), startOffset), engine)
+                .thenCompose(point -> backlogReads.submit(topic.tenant(), READ_COST, () -> point.locate(replica)))
+                .thenComposeAsync(trim -> log.appendControl(new Payload.Trims(List.of(trim))), engine)
                 .exceptionally(_ -> Outcome.UNAVAILABLE);
     }
 }

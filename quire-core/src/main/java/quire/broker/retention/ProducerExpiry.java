@@ -3,11 +3,13 @@ package quire.broker.retention;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.LeaderRole;
+import quire.broker.replica.ControlLog;
 import quire.model.Catalog;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
 import quire.model.Payload;
 import quire.model.Topic;
+import quire.model.Topology;
 import quire.partition.ProducerEviction;
 import quire.partition.ProducerTable;
 import quire.storage.Replica;
@@ -16,27 +18,29 @@ import quire.storage.Replica;
  * Has a journal forget the idempotent producers that are stale, and others when there are too many. A forgotten
  * producer may go on from any sequence, so that costs it only the recognition of a late retry.
  */
-final class ProducerExpiry {
+public final class ProducerExpiry {
     private static final long LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
     private static final long STEP_MILLIS = Duration.ofHours(1).toMillis();
     private static final int MAX_CUTOFFS_PER_ENTRY = 10_000;
 
     private final Replica replica;
-    private final NodeContext node;
+    private final ClusterState cluster;
+    private final int maxProducersPerNode;
     private boolean awaitsCommit;
 
-    ProducerExpiry(Replica replica, NodeContext node) {
+    public ProducerExpiry(Replica replica, ClusterState cluster, int maxProducersPerNode) {
         this.replica = replica;
-        this.node = node;
+        this.cluster = cluster;
+        this.maxProducersPerNode = maxProducersPerNode;
     }
 
     /** @param nowMillis the journal's time */
-    void expire(LeaderRole leadership, long nowMillis) {
+    public void expire(ControlLog log, long nowMillis) {
         if (awaitsCommit) {
             return;
         }
         ProducerTable producers = replica.state().producers();
-        int limit = node.maxProducersPerJournal();
+        int limit = maxProducersPerJournal();
         long staleBefore = nowMillis - nowMillis % STEP_MILLIS - LIFETIME_MILLIS;
         List<Payload.ProducerCutoff> cutoffs = producers.size() > limit
                 ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf)
@@ -45,14 +49,21 @@ final class ProducerExpiry {
             awaitsCommit = true;
             var entry =
                     new Payload.ExpireProducers(cutoffs.subList(0, Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY)));
-            leadership.appendControl(entry).thenRun(() -> awaitsCommit = false);
+            log.appendControl(entry).thenRun(() -> awaitsCommit = false);
         }
+    }
+
+    private int maxProducersPerJournal() {
+        Topology topology = cluster.topology();
+        return Math.max(1, (int) ((long) maxProducersPerNode
+                * topology.nodes().size()
+                / (JournalRow.COPIES * topology.journals().size())));
     }
 
     /** An earlier leader may have known of a topic that this node has yet to hear of. That counts as a tenant of its own. */
     private @Nullable String tenantOf(long partitionId) {
         long number = Topic.numberOf(partitionId);
-        Catalog catalog = node.cluster().catalog();
+        Catalog catalog = cluster.catalog();
         Topic topic = catalog.topic(number);
         return topic != null ? topic.tenant() : catalog.isDeleted(number) ? null : "." + number;
     }

@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
-import quire.broker.engine.NodeContext;
-import quire.broker.journal.LeaderRole;
+import quire.broker.replica.ControlLog;
+import quire.model.Catalog;
 import quire.model.Entry;
 import quire.model.Payload;
 import quire.model.Topic;
@@ -27,16 +28,32 @@ public final class Retention {
 
     private final Replica replica;
     private final JournalClock clock;
-    private final NodeContext node;
-    private final DueQueue schedule = new DueQueue();
+    private final Catalog catalog;
     private final ProducerExpiry producerExpiry;
+    private final Executor maintenance;
+    private final Executor engine;
+    private DueQueue schedule = new DueQueue();
     private boolean trimming;
 
-    public Retention(Replica replica, JournalClock clock, NodeContext node) {
+    public Retention(
+            Replica replica,
+            JournalClock clock,
+            Catalog catalog,
+            ProducerExpiry producerExpiry,
+            Executor maintenance,
+            Executor engine) {
         this.replica = replica;
         this.clock = clock;
-        this.node = node;
-        this.producerExpiry = new ProducerExpiry(replica, node);
+        this.catalog = catalog;
+        this.producerExpiry = producerExpiry;
+        this.maintenance = maintenance;
+        this.engine = engine;
+        rescheduleAll();
+    }
+
+    /** The replica has jumped to another state, so the partitions in the schedule are no longer its own. */
+    public void onStateReplaced() {
+        schedule = new DueQueue();
         rescheduleAll();
     }
 
@@ -68,11 +85,10 @@ public final class Retention {
 
     /** A little after the limit is passed, so that a busy partition is trimmed in steps and not batch by batch. */
     private long dueMillis(Partition partition) {
-        Topic topic = node.cluster().catalog().topicOfPartition(partition.id());
+        Topic topic = catalog.topicOfPartition(partition.id());
         if (topic == null) {
             // A replica may get a partition's batches before the metadata that tells of the partition.
-            boolean isGone =
-                    Topic.numberOf(partition.id()) < node.cluster().catalog().nextTopicNumber();
+            boolean isGone = Topic.numberOf(partition.id()) < catalog.nextTopicNumber();
             return isGone ? 0 : clock.nowMillis() + RECHECK_MILLIS;
         }
         if (partition.isEmpty()) {
@@ -82,44 +98,43 @@ public final class Retention {
         if (limit >= 0 && partition.retainedBytes() - limit > limit / 16 && partition.isWorthTrimming()) {
             return 0;
         }
-        long age = node.cluster().catalog().tenants().retentionMillis(topic);
+        long age = catalog.tenants().retentionMillis(topic);
         return age < 0 || age > NEVER / 4
                 ? NEVER
                 : partition.oldestMillis() + age + Math.max(RECHECK_MILLIS / 4, age / 32);
     }
 
-    /** @param leadership null on a follower */
-    public void tick(@Nullable LeaderRole leadership) {
-        // Out of touch with the controller, this node might not have heard that a topic is to be kept for longer.
-        if (leadership == null || !leadership.isOpen() || !node.hearsController()) {
+    /** @param log null unless this node leads, and knows that its metadata is current */
+    public void tick(@Nullable ControlLog log) {
+        if (log == null || !log.isOpen()) {
             // Nothing is done about them, but the schedule stays ready for when this node acts.
             takeDue(clock.nowMillis());
         } else if (!trimming) {
-            act(leadership, clock.nowMillis());
+            act(log, clock.nowMillis());
         }
     }
 
-    private void act(LeaderRole leadership, long now) {
-        List<TrimPoint> cuts = new ArrayList<>();
+    private void act(ControlLog log, long now) {
+        List<TrimPoint> points = new ArrayList<>();
         List<Long> deleted = new ArrayList<>();
         for (Partition partition : takeDue(now)) {
-            if (node.cluster().catalog().topicOfPartition(partition.id()) instanceof Topic topic) {
-                cuts.add(cutByLimits(partition, topic, now));
+            if (catalog.topicOfPartition(partition.id()) instanceof Topic topic) {
+                points.add(pointByLimits(partition, topic, now));
             } else {
                 deleted.add(partition.id());
             }
         }
         if (!deleted.isEmpty()) {
-            leadership.appendControl(new Payload.DeletePartitions(deleted));
+            log.appendControl(new Payload.DeletePartitions(deleted));
         }
         if (replica.earlyTrims().isEmpty()) {
-            trim(cuts, leadership);
+            trim(points, log);
         } else {
             // Only after accepted loss: the entries that trimmed these are gone, but so are the batches.
             trimming = true;
-            leadership.appendControl(new Payload.Trims(replica.earlyTrims())).thenRun(() -> trimming = false);
+            log.appendControl(new Payload.Trims(replica.earlyTrims())).thenRun(() -> trimming = false);
         }
-        producerExpiry.expire(leadership, now);
+        producerExpiry.expire(log, now);
     }
 
     /** Each is looked at again soon, in case nothing comes of this time. */
@@ -140,53 +155,37 @@ public final class Retention {
         return due;
     }
 
-    private TrimPoint cutByLimits(Partition partition, Topic topic, long now) {
-        long age = node.cluster().catalog().tenants().retentionMillis(topic);
+    private TrimPoint pointByLimits(Partition partition, Topic topic, long now) {
+        long age = catalog.tenants().retentionMillis(topic);
         long oldestKept = age < 0 ? Long.MIN_VALUE : now - age;
         long bytesDropped = topic.retentionBytes() < 0 ? 0 : partition.bytesEver() - topic.retentionBytes();
-        return new TrimPoint(partition.startOffset(), oldestKept, bytesDropped, everythingOf(partition));
+        return new TrimPoint(
+                partition.startOffset(), oldestKept, bytesDropped, TrimPoint.everythingOf(replica, partition));
     }
 
-    private void trim(List<TrimPoint> cuts, LeaderRole leadership) {
-        if (cuts.isEmpty()) {
+    private void trim(List<TrimPoint> points, ControlLog log) {
+        if (points.isEmpty()) {
             return;
         }
         trimming = true;
-        CompletableFuture.supplyAsync(() -> locate(cuts), node.host().maintenance())
+        CompletableFuture.supplyAsync(() -> locate(points), maintenance)
                 .thenComposeAsync(
                         trims -> trims.isEmpty()
                                 ? CompletableFuture.completedFuture(Outcome.OK)
-                                : leadership.appendControl(new Payload.Trims(trims)),
-                        node.host().engine())
-                .whenCompleteAsync((_, _) -> trimming = false, node.host().engine());
+                                : log.appendControl(new Payload.Trims(trims)),
+                        engine)
+                .whenCompleteAsync((_, _) -> trimming = false, engine);
     }
 
-    private List<Payload.Trim> locate(List<TrimPoint> cuts) {
+    private List<Payload.Trim> locate(List<TrimPoint> points) {
         List<Payload.Trim> trims = new ArrayList<>();
-        for (TrimPoint cut : cuts) {
+        for (TrimPoint point : points) {
             try {
-                trims.add(cut.locate(replica));
+                trims.add(point.locate(replica));
             } catch (IOException damaged) {
                 // The store has reported it for repair, and the partition stays due.
             }
         }
         return trims;
-    }
-
-    /** For a client that deletes records. */
-    public TrimPoint cutAt(long partitionId, long offset) {
-        Partition partition = replica.state().partition(partitionId);
-        Payload.Trim everything =
-                partition == null ? new Payload.Trim(partitionId, 0, 0, 0, 0) : everythingOf(partition);
-        return new TrimPoint(offset, Long.MIN_VALUE, 0, everything);
-    }
-
-    private Payload.Trim everythingOf(Partition partition) {
-        return new Payload.Trim(
-                partition.id(),
-                partition.nextOffset(),
-                partition.bytesEver(),
-                replica.state().timeMillis(),
-                replica.state().epoch());
     }
 }

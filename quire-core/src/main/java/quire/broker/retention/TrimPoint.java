@@ -2,6 +2,7 @@ package quire.broker.retention;
 
 import java.io.IOException;
 import quire.model.Payload;
+import quire.partition.Partition;
 import quire.storage.BatchInfo;
 import quire.storage.Replica;
 
@@ -14,6 +15,23 @@ import quire.storage.Replica;
  * @param everything the trim to make if no batch is to be kept
  */
 public record TrimPoint(long offset, long timeMillis, long bytesBefore, Payload.Trim everything) {
+    /** Drops what lies before an offset. */
+    public static TrimPoint at(Replica replica, long partitionId, long offset) {
+        Partition partition = replica.state().partition(partitionId);
+        Payload.Trim everything =
+                partition == null ? new Payload.Trim(partitionId, 0, 0, 0, 0) : everythingOf(replica, partition);
+        return new TrimPoint(offset, Long.MIN_VALUE, 0, everything);
+    }
+
+    static Payload.Trim everythingOf(Replica replica, Partition partition) {
+        return new Payload.Trim(
+                partition.id(),
+                partition.nextOffset(),
+                partition.bytesEver(),
+                replica.state().timeMillis(),
+                replica.state().epoch());
+    }
+
     /** Blocks on the disk. */
     public Payload.Trim locate(Replica replica) throws IOException {
         BatchInfo first = offset >= everything.startOffset()

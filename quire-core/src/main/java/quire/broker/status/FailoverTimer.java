@@ -84,7 +84,7 @@ public final class FailoverTimer {
         return lastSignNanos.containsKey(peer) && nowNanos - lastSignNanos.getLong(peer) <= nanos;
     }
 
-    void onServing(int journal, long nowNanos) {
+    public void onServing(int journal, long nowNanos) {
         if (lossByJournal.remove(journal) instanceof Loss loss) {
             long nanos = nowNanos - loss.lastSignNanos();
             durations.record(nanos);

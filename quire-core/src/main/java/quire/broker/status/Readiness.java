@@ -16,9 +16,9 @@ public final class Readiness {
     private Readiness() {}
 
     public static List<String> reasonsAgainst(
-            ServingState standing, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean isComingBack) {
+            ServingState state, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean awaitsPreferredJournals) {
         List<String> reasons = new ArrayList<>();
-        switch (standing) {
+        switch (state) {
             case STARTING -> reasons.add("waiting for the controller to register this node");
             case ADRIFT -> reasons.add("hears no active controller");
             case ISOLATED -> reasons.add("hears no other node");
@@ -41,11 +41,11 @@ public final class Readiness {
         if (behind.size() > JOURNALS_NAMED) {
             reasons.add("and " + (behind.size() - JOURNALS_NAMED) + " more journals are not in sync");
         }
-        // Damage that nobody can mend would keep all of a journal's nodes unready for good.
+        // Damage that nobody can repair would keep all of a journal's nodes unready for good.
         if (replicas.stream().anyMatch(replica -> replica.damage() == BrokerStatus.Damage.BEING_MENDED)) {
             reasons.add("mending damaged data from other replicas");
         }
-        if (isComingBack && reasons.isEmpty()) {
+        if (awaitsPreferredJournals && reasons.isEmpty()) {
             reasons.add("in sync, and taking back its journals");
         }
         return reasons;

@@ -6,7 +6,6 @@ import java.util.Map;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.TenantLoad;
 import quire.broker.EngineConfig;
-import quire.broker.admission.ProducedBatch;
 import quire.model.Batches;
 import quire.model.Histogram;
 import quire.model.Ticks;
@@ -50,15 +49,15 @@ public final class Telemetry {
         return timeline;
     }
 
-    public void acknowledged(ProducedBatch write, long nowNanos) {
-        long samples = (bytes + write.batch().length) / SAMPLE_BYTES - bytes / SAMPLE_BYTES;
+    public void acknowledged(String tenant, byte[] batch, long tookNanos) {
+        long samples = (bytes + batch.length) / SAMPLE_BYTES - bytes / SAMPLE_BYTES;
         if (samples > 0) {
-            sampledBytes.merge(write.topic().tenant(), samples * SAMPLE_BYTES, Long::sum);
+            sampledBytes.merge(tenant, samples * SAMPLE_BYTES, Long::sum);
         }
         batches++;
-        messages += Batches.recordCount(write.batch());
-        bytes += write.batch().length;
-        ackLatency.record(nowNanos - write.arrivedNanos());
+        messages += Batches.recordCount(batch);
+        bytes += batch.length;
+        ackLatency.record(tookNanos);
     }
 
     /** Those since the last call. */
@@ -68,7 +67,7 @@ public final class Telemetry {
         return new Commits(batches - before.batches(), reported.micros() - before.micros());
     }
 
-    public void tookOver(int journal, long nowNanos) {
+    void tookOver(int journal, long nowNanos) {
         takeovers++;
         failovers.onServing(journal, nowNanos);
     }

@@ -20,7 +20,7 @@ class PreferredLeadershipWaitTest {
     private static final Topology LEADING = ledBy(1, 1, 2, 3);
 
     private long loggedBytes;
-    private final PreferredLeadershipWait comeback = new PreferredLeadershipWait(1, () -> loggedBytes);
+    private final PreferredLeadershipWait wait = new PreferredLeadershipWait(1, () -> loggedBytes);
 
     @Test
     void aBusyNodeIsBackOnceItLeadsItsJournalAndALaterMoveDoesNotUndoThat() {
@@ -45,9 +45,9 @@ class PreferredLeadershipWaitTest {
     private boolean isUnderWayAfter(int ticks, Topology topology, long bytesPerTick) {
         for (int i = 0; i < ticks; i++) {
             loggedBytes += bytesPerTick;
-            comeback.tick(topology, true);
+            wait.tick(topology, true);
         }
-        return comeback.isUnderWay(topology);
+        return wait.isUnderWay(topology);
     }
 
     /** One journal, whose home is node 1. */

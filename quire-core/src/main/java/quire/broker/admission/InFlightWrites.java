@@ -1,0 +1,95 @@
+package quire.broker.admission;
+
+import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import quire.broker.AppendResult;
+import quire.broker.Outcome;
+import quire.broker.status.Telemetry;
+import quire.storage.Replica;
+
+/** One leader's writes that are appended but not committed, and the part of the node's window that they hold. */
+final class InFlightWrites {
+    /** Answered once the log is committed up to {@code end}. */
+    private record Appended(ProducedBatch write, long end, long baseOffset, long admittedNanos) {}
+
+    private final Replica replica;
+    private final InFlightWindow window;
+    private final BooleanSupplier isDiskBacklogged;
+    private final LongSupplier nanos;
+    private final Telemetry telemetry;
+    private final LongConsumer ackLatencies;
+    private final ArrayDeque<Appended> appended = new ArrayDeque<>();
+    private int appendedCost;
+    private long totalCost;
+
+    InFlightWrites(
+            Replica replica,
+            InFlightWindow window,
+            BooleanSupplier isDiskBacklogged,
+            LongSupplier nanos,
+            Telemetry telemetry,
+            LongConsumer ackLatencies) {
+        this.replica = replica;
+        this.window = window;
+        this.isDiskBacklogged = isDiskBacklogged;
+        this.nanos = nanos;
+        this.telemetry = telemetry;
+        this.ackLatencies = ackLatencies;
+    }
+
+    boolean hasRoom() {
+        return appendedCost < window.journalShare() && !isDiskBacklogged.getAsBoolean();
+    }
+
+    boolean hasRoomFor(String tenant) {
+        return window.hasRoomFor(tenant);
+    }
+
+    /** A repeat waits like its original, which may not have committed yet. */
+    void await(ProducedBatch write, long baseOffset) {
+        window.take(write.topic().tenant(), write.cost());
+        appendedCost += write.cost();
+        totalCost += write.cost();
+        appended.add(new Appended(write, replica.end(), baseOffset, nanos.getAsLong()));
+    }
+
+    void answerCommitted() {
+        if (appended.isEmpty() || appended.getFirst().end() > replica.committedEnd()) {
+            return;
+        }
+        long nowNanos = nanos.getAsLong();
+        while (!appended.isEmpty() && appended.getFirst().end() <= replica.committedEnd()) {
+            Appended done = release();
+            window.onCommit(nowNanos - done.admittedNanos());
+            long tookNanos = nowNanos - done.write().arrivedNanos();
+            telemetry.acknowledged(done.write().topic().tenant(), done.write().batch(), tookNanos);
+            ackLatencies.accept(tookNanos);
+            done.write()
+                    .done()
+                    .accept(new AppendResult(
+                            Outcome.OK,
+                            done.baseOffset(),
+                            replica.state().startOffset(done.write().partitionId())));
+        }
+    }
+
+    void refuseAll(WriteRefusals refusals, Outcome outcome) {
+        while (!appended.isEmpty()) {
+            refusals.refuse(release().write(), outcome);
+        }
+    }
+
+    private Appended release() {
+        Appended first = appended.remove();
+        appendedCost -= first.write().cost();
+        window.release(first.write().topic().tenant(), first.write().cost());
+        return first;
+    }
+
+    /** The cost of all that it has admitted. */
+    long totalCost() {
+        return totalCost;
+    }
+}

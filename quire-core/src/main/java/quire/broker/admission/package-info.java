@@ -1,0 +1,9 @@
+/**
+ * Takes a produced batch from its arrival at the leader to its answer. {@code WritePath} queues it by tenant, checks
+ * its sequence and its space, and appends it. {@code InFlightWrites} holds it, within the node's
+ * {@code InFlightWindow}, until it commits.
+ *
+ * <p>It may use {@code replica}, {@code capacity}, {@code scheduling} and {@code status}. It belongs to the engine
+ * thread, except that a {@code DuplicateBatchSearch} goes on wherever its reads complete.
+ */
+package quire.broker.admission;

@@ -1,0 +1,87 @@
+package quire.broker.engine;
+
+import java.util.function.Supplier;
+import quire.broker.EngineConfig;
+import quire.broker.Host;
+import quire.broker.admission.WriteRefusals;
+import quire.broker.catchup.CatchUpBudget;
+import quire.broker.catchup.CopySource;
+import quire.broker.catchup.DamageTrimmer;
+import quire.broker.catchup.RangePuller;
+import quire.broker.catchup.ReplicaRepair;
+import quire.broker.journal.FollowerRole;
+import quire.broker.journal.HostedJournal;
+import quire.broker.journal.LeaderRoleFactory;
+import quire.broker.journal.RoleSwitch;
+import quire.broker.link.NodeMessenger;
+import quire.broker.replica.LocalJournal;
+import quire.broker.retention.ProducerExpiry;
+import quire.broker.retention.Retention;
+import quire.broker.scheduling.MaintenanceQueue;
+import quire.broker.scheduling.SendScheduler;
+import quire.broker.status.Telemetry;
+import quire.model.ClusterState;
+import quire.model.JournalRow;
+import quire.storage.Replica;
+import quire.storage.Store;
+
+/** Connects the parts of a journal that this node has been given a replica of. */
+final class JournalAssembler {
+    private final EngineConfig config;
+    private final Host host;
+    private final Store store;
+    private final ClusterState cluster;
+    private final NodeMessenger messenger;
+    private final LeaderRoleFactory leaders;
+    private final CatchUpBudget catchUpBudget;
+    private final MaintenanceQueue maintenance;
+    private final SendScheduler scheduler;
+    private final Telemetry telemetry;
+
+    JournalAssembler(
+            EngineConfig config,
+            Host host,
+            Store store,
+            ClusterState cluster,
+            NodeMessenger messenger,
+            LeaderRoleFactory leaders,
+            CatchUpBudget catchUpBudget,
+            MaintenanceQueue maintenance,
+            SendScheduler scheduler,
+            Telemetry telemetry) {
+        this.config = config;
+        this.host = host;
+        this.store = store;
+        this.cluster = cluster;
+        this.messenger = messenger;
+        this.leaders = leaders;
+        this.catchUpBudget = catchUpBudget;
+        this.maintenance = maintenance;
+        this.scheduler = scheduler;
+        this.telemetry = telemetry;
+    }
+
+    HostedJournal create(JournalRow row) {
+        Replica replica = store.replica(row.id());
+        var journal = new LocalJournal(config.self(), row, replica, cluster::topology, host::elapsedNanos);
+        Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
+        var roles = new RoleSwitch(
+                journal,
+                messenger,
+                leaders,
+                () -> new FollowerRole(journal, messenger, catchUpBudget, pullers),
+                new WriteRefusals(host::elapsedNanos, telemetry),
+                scheduler);
+        var expiry = new ProducerExpiry(replica, cluster, config.maxProducers());
+        var trimmer = new DamageTrimmer(journal, roles::leaderLog, cluster.catalog(), maintenance, host.engine());
+        return new HostedJournal(
+                journal,
+                roles,
+                new Retention(replica, journal.clock(), cluster.catalog(), expiry, host.maintenance(), host.engine()),
+                new ReplicaRepair(journal, pullers.get(), trimmer),
+                new CopySource(replica, messenger, maintenance, host.engine(), config.copyReplyBytes()),
+                messenger,
+                telemetry,
+                host::elapsedNanos);
+    }
+}

@@ -1,0 +1,62 @@
+package quire.broker.engine;
+
+import quire.broker.Broker;
+import quire.broker.Host;
+import quire.broker.admission.WritePathFactory;
+import quire.broker.admission.WriteRefusals;
+import quire.broker.journal.LeaderRole;
+import quire.broker.journal.LeaderRoleFactory;
+import quire.broker.journal.LedJournals;
+import quire.broker.read.BacklogReads;
+import quire.broker.read.LeaderView;
+import quire.broker.replica.LeaderLog;
+import quire.broker.replica.LocalJournal;
+import quire.broker.status.FollowerDelays;
+import quire.broker.status.FollowerLatencyProbe;
+import quire.broker.status.TakeoverTimer;
+import quire.broker.status.Telemetry;
+import quire.replication.JournalLeader;
+import quire.replication.Surroundings;
+
+/** Connects the parts of a new leader. */
+final class LeaderRoleAssembler implements LeaderRoleFactory {
+    private final Surroundings surroundings;
+    private final Host host;
+    private final WritePathFactory writePaths;
+    private final BacklogReads backlogReads;
+    private final FollowerDelays followerDelays;
+    private final Telemetry telemetry;
+    private final LedJournals led;
+    private final Broker.Listener listeners;
+
+    LeaderRoleAssembler(
+            Surroundings surroundings,
+            Host host,
+            WritePathFactory writePaths,
+            BacklogReads backlogReads,
+            FollowerDelays followerDelays,
+            Telemetry telemetry,
+            LedJournals led,
+            Broker.Listener listeners) {
+        this.surroundings = surroundings;
+        this.host = host;
+        this.writePaths = writePaths;
+        this.backlogReads = backlogReads;
+        this.followerDelays = followerDelays;
+        this.telemetry = telemetry;
+        this.led = led;
+        this.listeners = listeners;
+    }
+
+    @Override
+    public LeaderRole create(LocalJournal journal, WriteRefusals refusals, Runnable settleSoon) {
+        var takeover = new TakeoverTimer(journal, host::elapsedNanos, telemetry);
+        var leader =
+                new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
+        var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), settleSoon);
+        var view = new LeaderView(log, journal.replica(), journal.clock(), backlogReads, host.engine());
+        var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);
+        return new LeaderRole(
+                journal, log, view, writePaths.create(journal, log, view, refusals), probe, takeover, led, listeners);
+    }
+}

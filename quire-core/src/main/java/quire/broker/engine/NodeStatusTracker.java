@@ -1,0 +1,98 @@
+package quire.broker.engine;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import quire.broker.BrokerStatus;
+import quire.broker.ServingState;
+import quire.broker.capacity.SpaceNotices;
+import quire.broker.journal.HostedJournal;
+import quire.broker.metadata.RegistrationNotices;
+import quire.broker.status.PreferredLeadershipWait;
+import quire.broker.status.Readiness;
+import quire.broker.status.Telemetry;
+import quire.model.Topology;
+import quire.storage.Store;
+
+/** Keeps the node's serving state and disk space, tells operators when they change, and puts its status together. */
+final class NodeStatusTracker {
+    private final int self;
+    private final RegistrationNotices notices;
+    private final PreferredLeadershipWait leadershipWait;
+    private final Telemetry telemetry;
+    private final LongSupplier nanos;
+    private final SpaceNotices spaceNotices = new SpaceNotices(this::note);
+    private volatile ServingState state = ServingState.STARTING;
+    private Store.Space space = Store.Space.ENOUGH;
+
+    NodeStatusTracker(
+            int self,
+            RegistrationNotices notices,
+            PreferredLeadershipWait leadershipWait,
+            Telemetry telemetry,
+            LongSupplier nanos) {
+        this.self = self;
+        this.notices = notices;
+        this.leadershipWait = leadershipWait;
+        this.telemetry = telemetry;
+        this.nanos = nanos;
+    }
+
+    /** Any thread may call it. */
+    ServingState state() {
+        return state;
+    }
+
+    /** As of the last tick. */
+    Store.Space space() {
+        return space;
+    }
+
+    /** Returns whether that is a change. */
+    boolean enter(ServingState now) {
+        if (now == state) {
+            return false;
+        }
+        state = now;
+        note(
+                switch (now) {
+                    case STARTING -> "This node is no longer registered, and turns clients away until it is";
+                    case SERVING -> "This node is serving clients";
+                    case ADRIFT -> "This node hears no controller; journals with a healthy in-sync set go on";
+                    case ISOLATED -> "This node hears no other node, and turns clients away";
+                });
+        return true;
+    }
+
+    void tick(Store.Space spaceNow, long headroom) {
+        space = spaceNow;
+        spaceNotices.tick(space, headroom);
+    }
+
+    private void note(String text) {
+        telemetry.timeline().noteOwn(text, nanos.getAsLong());
+    }
+
+    BrokerStatus report(Topology topology, Collection<HostedJournal> journals) {
+        List<BrokerStatus.ReplicaStatus> replicas = journals.stream()
+                .map(HostedJournal::status)
+                .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
+                .toList();
+        return new BrokerStatus(
+                state,
+                Stream.concat(
+                                notices.rejections().stream(),
+                                Readiness.reasonsAgainst(
+                                        state, topology.node(self), replicas, leadershipWait.isUnderWay(topology))
+                                        .stream())
+                        .toList(),
+                notices.duplicates(),
+                space,
+                replicas,
+                telemetry.counters(),
+                telemetry.busiestTenants(),
+                telemetry.timeline().events(nanos.getAsLong()));
+    }
+}

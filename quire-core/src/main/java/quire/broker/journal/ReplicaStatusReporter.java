@@ -1,0 +1,70 @@
+package quire.broker.journal;
+
+import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.broker.BrokerStatus.Role;
+import quire.broker.catchup.ReplicaRepair;
+import quire.broker.replica.LocalJournal;
+import quire.model.Headroom;
+
+/** Says for operators what one replica is doing, and what its journal waits for. */
+final class ReplicaStatusReporter {
+    private final LocalJournal journal;
+    private final RoleSwitch roles;
+    private final ReplicaRepair repair;
+
+    ReplicaStatusReporter(LocalJournal journal, RoleSwitch roles, ReplicaRepair repair) {
+        this.journal = journal;
+        this.roles = roles;
+        this.repair = repair;
+    }
+
+    ReplicaStatus report() {
+        LeaderRole leading = roles.leading();
+        return new ReplicaStatus(
+                journal.id(),
+                role(leading, roles.following()),
+                journal.row().epoch(),
+                journal.replica().committedEnd(),
+                journal.replica().end(),
+                leading == null ? 0 : leading.leader().lagEntries(),
+                journal.replica().state().partitionCount(),
+                journal.replica().state().producers().size(),
+                repair.damage(),
+                waitingFor(leading));
+    }
+
+    private Role role(@Nullable LeaderRole leading, @Nullable FollowerRole following) {
+        if (roles.isOutOfService()) {
+            return Role.OUT_OF_SERVICE;
+        }
+        if (leading != null) {
+            return leading.log().isServing() ? Role.LEADER : Role.STARTING_LEADER;
+        }
+        if (following == null) {
+            return Role.LEADERLESS;
+        }
+        if (journal.row().inSync().contains(journal.self())) {
+            return Role.FOLLOWER;
+        }
+        return following.isCopying() ? Role.COPYING : Role.CATCHING_UP;
+    }
+
+    private String waitingFor(@Nullable LeaderRole leading) {
+        if (roles.isOutOfService()) {
+            return "an operator, since node %d %s; see \"A journal is out of service\" in the runbook"
+                    .formatted(journal.self().node(), journal.replica().applyFailure());
+        }
+        if (leading != null && leading.log().headroom() == Headroom.EXHAUSTED) {
+            return "disk space, without which not even consumer groups can write";
+        }
+        if (leading != null && leading.log().isStuck() && !journal.replicaSet().isShortOfCopies()) {
+            return "nodes " + leading.leader().awaitedNodes() + " to flush or answer";
+        }
+        if (leading != null && journal.replicaSet().isShortOfCopies() && repair.isUnderWay()) {
+            return "an intact copy of what is damaged on node " + journal.row().leader()
+                    + "; if no other replica has one, see `quire journal accept-loss`";
+        }
+        return journal.topology().waitingFor(journal.row());
+    }
+}

@@ -1,0 +1,243 @@
+package quire.broker.journal;
+
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Outcome;
+import quire.broker.admission.ProducedBatch;
+import quire.broker.admission.WriteRefusals;
+import quire.broker.replica.LeaderLog;
+import quire.broker.replica.LocalJournal;
+import quire.broker.scheduling.SendScheduler;
+import quire.model.JournalRequest;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.protocol.ControlMessage;
+import quire.protocol.ReplicationMessage;
+import quire.replication.Surroundings;
+
+/** Has one replica lead, follow or stand for election as its journal's row says, and passes events to that role. */
+public final class RoleSwitch {
+    private static final int REPORT_TICKS = 3;
+
+    private final LocalJournal journal;
+    private final Surroundings surroundings;
+    private final LeaderRoleFactory leaders;
+    private final Supplier<FollowerRole> followers;
+    private final WriteRefusals refusals;
+    private final Runnable settleSoon;
+    private final HandoverGracePeriod handover = new HandoverGracePeriod();
+    private @Nullable LeaderRole leading;
+    private @Nullable FollowerRole following;
+    private long tick;
+    private boolean outOfService;
+    private int epochToResign = -1;
+
+    public RoleSwitch(
+            LocalJournal journal,
+            Surroundings surroundings,
+            LeaderRoleFactory leaders,
+            Supplier<FollowerRole> followers,
+            WriteRefusals refusals,
+            SendScheduler scheduler) {
+        this.journal = journal;
+        this.surroundings = surroundings;
+        this.leaders = leaders;
+        this.followers = followers;
+        this.refusals = refusals;
+        this.settleSoon = scheduler.register(this::settle);
+    }
+
+    @Nullable
+    public LeaderRole leading() {
+        return leading;
+    }
+
+    @Nullable
+    FollowerRole following() {
+        return following;
+    }
+
+    /** Null unless this node leads. */
+    @Nullable
+    public LeaderLog leaderLog() {
+        return leading == null ? null : leading.log();
+    }
+
+    boolean isOutOfService() {
+        return outOfService;
+    }
+
+    void takeRole() {
+        if (outOfService) {
+            return;
+        }
+        if (journal.row().isLedBy(journal.self())) {
+            journal.clock().raiseTo(journal.lastStampMillis());
+            leading = leaders.create(journal, refusals, settleSoon);
+            stepAsideIfOffDuty(leading);
+        } else if (isLedElsewhere()) {
+            following = followers.get();
+        } else {
+            reportLog();
+        }
+        settleSoon.run();
+    }
+
+    private boolean isLedElsewhere() {
+        return journal.row().hasLeader()
+                && journal.row().leader() != journal.self().node();
+    }
+
+    void onMetadata(JournalRow newRow) {
+        JournalRow before = journal.row();
+        journal.update(newRow);
+        if (journal.row().epoch() != before.epoch()) {
+            leaveRole(isLedElsewhere());
+            takeRole();
+        } else if (leading != null) {
+            leading.leader().onMetadata(journal.row(), journal.topology());
+            stepAsideIfOffDuty(leading);
+            settleSoon.run();
+        }
+    }
+
+    void leaveRole() {
+        leaveRole(false);
+    }
+
+    private void leaveRole(boolean hasSuccessor) {
+        handover.end();
+        LeaderRole ended = leading;
+        leading = null;
+        if (ended != null && hasSuccessor) {
+            handover.begin(ended);
+        } else if (ended != null) {
+            ended.end();
+        }
+        if (following != null) {
+            following.end();
+            following = null;
+        }
+    }
+
+    public void submit(ProducedBatch write) {
+        if (leading != null) {
+            leading.submit(write);
+            settleSoon.run();
+        } else if (!handover.hold(write)) {
+            refusals.refuse(write, Outcome.NOT_LEADER);
+        }
+    }
+
+    public void receive(Member from, ReplicationMessage message) {
+        handover.onMessageOf(message.epoch());
+        if (message.epoch() < journal.row().epoch()) {
+            if (message instanceof ReplicationMessage.Append || message instanceof ReplicationMessage.Probe) {
+                surroundings.send(from.node(), new ReplicationMessage.Deposed(journal.id(), message.epoch()));
+            }
+        } else if (message.epoch() > journal.row().epoch()) {
+            return;
+        } else if (message instanceof ReplicationMessage.Deposed) {
+            if (leading != null && journal.topology().isRunning(from)) {
+                leaveRole();
+            }
+        } else if (leading != null
+                && message instanceof ReplicationMessage.LogShape shape
+                && LogDivergence.isForked(journal.replica(), shape)) {
+            // It is fed nothing, so it never joins the set. It is probed again, which repeats this report.
+            surroundings.ask(
+                    new JournalRequest.ReportFork(journal.id(), journal.row().epoch(), from.node()));
+        } else if (leading != null) {
+            leading.leader().onMessage(from, message);
+            settleSoon.run();
+        } else if (following != null && journal.row().isLedBy(from)) {
+            following.receive(message);
+        }
+    }
+
+    public void onYield(ControlMessage.Yield request) {
+        if (leading != null && request.epoch() == journal.row().epoch()) {
+            leading.log().handOverTo(request.successor());
+            settleSoon.run();
+        }
+    }
+
+    public void onNewController() {
+        if (leading != null) {
+            leading.leader().onNewController();
+            settleSoon.run();
+        }
+    }
+
+    void onFlushed() {
+        if (leading != null) {
+            leading.leader().onFlushed();
+            settleSoon.run();
+        } else if (following != null) {
+            following.onFlushed();
+        }
+    }
+
+    private boolean settle() {
+        return leading != null && leading.settle();
+    }
+
+    void tick() {
+        handover.tick();
+        if (leading != null) {
+            leading.tick();
+            stepAsideIfOffDuty(leading);
+            settleSoon.run();
+        } else if (following != null) {
+            following.tick();
+        } else if (++tick % REPORT_TICKS == 0) {
+            reportLog();
+        }
+    }
+
+    /** The replica takes no role from now on. */
+    void goOutOfService() {
+        outOfService = true;
+        leaveRole();
+    }
+
+    /**
+     * It resigns once, in case the fault is its own. If it is elected again, no replica has done better, and it keeps the
+     * title so that elections end and its status can say why.
+     */
+    void tickOutOfService() {
+        if (epochToResign < 0 && journal.row().isLedBy(journal.self())) {
+            epochToResign = journal.row().epoch();
+        }
+        if (++tick % REPORT_TICKS == 0) {
+            reportLog();
+            if (epochToResign == journal.row().epoch() && journal.replicaSet().hasSuccessor()) {
+                surroundings.ask(
+                        new JournalRequest.Resign(journal.id(), journal.row().epoch(), JournalRow.NOBODY, false));
+            }
+        }
+    }
+
+    private void reportLog() {
+        if (!journal.row().hasLeader()) {
+            surroundings.ask(new JournalRequest.ReportLog(
+                    journal.id(),
+                    journal.row().epoch(),
+                    journal.replica().epochBefore(journal.replica().end()),
+                    journal.replica().end(),
+                    journal.replica().committedEnd()));
+        }
+    }
+
+    private void stepAsideIfOffDuty(LeaderRole role) {
+        boolean offDuty = !journal.topology().takesWork(journal.self().node());
+        if (offDuty && surroundings.hearsController() && journal.replicaSet().hasSuccessor()) {
+            role.log().handOverTo(JournalRow.NOBODY);
+        }
+    }
+
+    /** Whether this node could still make things smoother for clients by waiting before it stops. */
+    public boolean isWorthWaitingFor() {
+        return handover.isUnderWay() || journal.replicaSet().canRelieveSelf();
+    }
+}

@@ -1,0 +1,71 @@
+package quire.broker.link;
+
+import java.util.function.LongSupplier;
+import quire.broker.status.Telemetry;
+import quire.model.JournalRequest;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Message;
+import quire.model.Network;
+import quire.protocol.ControlMessage;
+import quire.replication.Surroundings;
+
+/** Sends what this node has to say to other nodes and to the controller, and counts it. */
+public final class NodeMessenger implements Surroundings {
+    private final Member self;
+    private final Network network;
+    private final ControllerContact contact;
+    private final LongSupplier headroom;
+    private final Telemetry telemetry;
+    private long lastRequestId;
+
+    public NodeMessenger(
+            Member self, Network network, ControllerContact contact, LongSupplier headroom, Telemetry telemetry) {
+        this.self = self;
+        this.network = network;
+        this.contact = contact;
+        this.headroom = headroom;
+        this.telemetry = telemetry;
+        // So that an answer meant for an earlier incarnation matches no request of this one.
+        this.lastRequestId = self.incarnation();
+    }
+
+    public long nextRequestId() {
+        return ++lastRequestId;
+    }
+
+    /** The node that last acted as the controller, or {@link JournalRow#NOBODY}. */
+    public int controller() {
+        return contact.node();
+    }
+
+    @Override
+    public void send(int node, Message message) {
+        if (message.lane() != Message.Lane.CONTROL) {
+            telemetry.replicationMessages++;
+        }
+        network.send(node, message);
+    }
+
+    @Override
+    public Member self() {
+        return self;
+    }
+
+    @Override
+    public long headroom() {
+        return headroom.getAsLong();
+    }
+
+    @Override
+    public boolean hearsController() {
+        return contact.isFresh();
+    }
+
+    @Override
+    public void ask(JournalRequest request) {
+        if (contact.node() != JournalRow.NOBODY) {
+            send(contact.node(), new ControlMessage.AboutJournal(request));
+        }
+    }
+}

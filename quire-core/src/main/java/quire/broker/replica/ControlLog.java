@@ -1,0 +1,14 @@
+package quire.broker.replica;
+
+import java.util.concurrent.CompletableFuture;
+import quire.broker.Outcome;
+import quire.model.Payload;
+
+/** Lets a journal's leader append entries that are not clients' batches, such as trims. */
+public interface ControlLog {
+    /** Whether entries may be appended: the state is complete, and leadership isn't being handed over. */
+    boolean isOpen();
+
+    /** Completes on the engine thread, once the entry has committed or can't be waited for any longer. */
+    CompletableFuture<Outcome> appendControl(Payload payload);
+}

@@ -1,0 +1,173 @@
+package quire.broker.replica;
+
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quire.broker.Outcome;
+import quire.model.Headroom;
+import quire.model.JournalRow;
+import quire.model.Payload;
+import quire.model.Ticks;
+import quire.replication.JournalLeader;
+import quire.storage.Replica;
+
+/**
+ * A journal's log while this node leads it in one epoch: whether it is open, stuck or being handed over, and who waits
+ * for a control entry to commit or for the leadership to be confirmed.
+ */
+public final class LeaderLog implements ControlLog {
+    /** Longer than it takes to drop a stalled follower, and shorter than the timeouts that we advise for clients. */
+    public static final int STUCK_TICKS = Ticks.ofMillis(2300);
+
+    private static final int HANDOVER_TICKS = Ticks.PER_SECOND;
+
+    /** Waits for a position to be committed, or for a round to be confirmed. */
+    private record Waiter(long mark, Consumer<Outcome> done) {}
+
+    private final JournalLeader leader;
+    private final Replica replica;
+    private final int epoch;
+    private final Runnable settleSoon;
+    private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
+    private final ArrayDeque<Waiter> confirmations = new ArrayDeque<>();
+    private volatile long headroom = Headroom.AMPLE;
+    private boolean serving;
+    private boolean over;
+
+    /** The committed end plus the confirmed round. Both only rise, so it changes whenever either does. */
+    private long progressMark;
+
+    private int ticksWithoutProgress;
+    private int successor = JournalRow.NOBODY;
+    private int handoverTicksLeft;
+
+    public LeaderLog(JournalLeader leader, Replica replica, int epoch, Runnable settleSoon) {
+        this.leader = leader;
+        this.replica = replica;
+        this.epoch = epoch;
+        this.settleSoon = settleSoon;
+    }
+
+    /** Any thread may call it. */
+    public int epoch() {
+        return epoch;
+    }
+
+    /** As of the last tick. Any thread may call it. */
+    public long headroom() {
+        return headroom;
+    }
+
+    public JournalLeader leader() {
+        return leader;
+    }
+
+    public boolean isServing() {
+        return serving;
+    }
+
+    @Override
+    public boolean isOpen() {
+        return serving && handoverTicksLeft == 0 && !isStuck();
+    }
+
+    public boolean isStuck() {
+        return ticksWithoutProgress > STUCK_TICKS;
+    }
+
+    @Override
+    public CompletableFuture<Outcome> appendControl(Payload payload) {
+        if (!isOpen()) {
+            return CompletableFuture.completedFuture(serving ? Outcome.UNAVAILABLE : Outcome.NOT_LEADER);
+        }
+        CompletableFuture<Outcome> result = new CompletableFuture<>();
+        controlEntries.add(new Waiter(leader.append(payload).position() + 1, result::complete));
+        settleSoon.run();
+        return result;
+    }
+
+    /** For an entry without which nothing can commit, so that there is no use in waiting for the log to be open. */
+    public void appendEvenIfClosed(Payload payload) {
+        leader.append(payload);
+        settleSoon.run();
+    }
+
+    /** See {@code LedJournal.confirm}. */
+    public void confirm(CompletableFuture<Boolean> result) {
+        if (over || isStuck()) {
+            result.complete(false);
+        } else {
+            confirmations.add(
+                    new Waiter(leader.requestConfirmation(), outcome -> result.complete(outcome == Outcome.OK)));
+            settleSoon.run();
+        }
+    }
+
+    /** Returns true once, when the start of the epoch has committed. */
+    public boolean startServing() {
+        if (serving || !leader.isEstablished()) {
+            return false;
+        }
+        serving = true;
+        return true;
+    }
+
+    public void noteProgress() {
+        if (replica.committedEnd() + leader.confirmedRound() != progressMark) {
+            progressMark = replica.committedEnd() + leader.confirmedRound();
+            ticksWithoutProgress = 0;
+        }
+    }
+
+    public void answerWaiters() {
+        release(controlEntries, replica.committedEnd(), Outcome.OK);
+        release(confirmations, leader.confirmedRound(), Outcome.OK);
+    }
+
+    public void handOverTo(int preferred) {
+        if (handoverTicksLeft == 0) {
+            successor = preferred;
+            handoverTicksLeft = HANDOVER_TICKS;
+        }
+    }
+
+    /** Nothing is uncommitted, and nothing more is appended unless a later tick gives the handover up. */
+    public boolean isDrainedForHandover() {
+        return handoverTicksLeft > 0 && serving && replica.committedEnd() == replica.end();
+    }
+
+    /** Resigning only once all is committed means that no client is left wondering about its batch. */
+    public void resignIfDrained() {
+        if (isDrainedForHandover()) {
+            leader.resignTo(successor);
+        }
+    }
+
+    public void tick(boolean areWritesWaiting) {
+        leader.tick();
+        headroom = leader.headroom();
+        handoverTicksLeft = Math.max(0, handoverTicksLeft - 1);
+        boolean owesProgress = replica.committedEnd() < replica.end() || !confirmations.isEmpty() || areWritesWaiting;
+        ticksWithoutProgress = owesProgress ? ticksWithoutProgress + 1 : 0;
+    }
+
+    /** The epoch is over here, so nothing more is confirmed. */
+    public void end() {
+        over = true;
+    }
+
+    public void stopServing() {
+        serving = false;
+    }
+
+    public void refuseWaiters(Outcome outcome) {
+        release(controlEntries, Long.MAX_VALUE, outcome);
+        release(confirmations, Long.MAX_VALUE, outcome);
+    }
+
+    private static void release(ArrayDeque<Waiter> waiters, long upToMark, Outcome outcome) {
+        while (!waiters.isEmpty() && waiters.getFirst().mark() <= upToMark) {
+            waiters.remove().done().accept(outcome);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package quire.broker.replica;
+
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Topology;
+import quire.partition.JournalState;
+import quire.replication.JournalClock;
+import quire.storage.Replica;
+
+/** One journal as this node has it: its replica, its clock, and what the controller last said of it. */
+public final class LocalJournal {
+    private final Member self;
+    private final Replica replica;
+    private final Supplier<Topology> topology;
+    private final JournalClock clock;
+    private JournalRow row;
+
+    public LocalJournal(Member self, JournalRow row, Replica replica, Supplier<Topology> topology, LongSupplier nanos) {
+        this.self = self;
+        this.replica = replica;
+        this.topology = topology;
+        this.row = row;
+        this.clock = new JournalClock(() -> nanos.getAsLong() / 1_000_000, lastStampMillis());
+    }
+
+    public int id() {
+        return row.id();
+    }
+
+    public JournalRow row() {
+        return row;
+    }
+
+    public Replica replica() {
+        return replica;
+    }
+
+    public long lastStampMillis() {
+        return replica.end() > replica.committedEnd()
+                ? replica.entry(replica.end() - 1).timeMillis()
+                : replica.state().timeMillis();
+    }
+
+    public JournalClock clock() {
+        return clock;
+    }
+
+    public Member self() {
+        return self;
+    }
+
+    public Topology topology() {
+        return topology.get();
+    }
+
+    public ReplicaSetView replicaSet() {
+        return new ReplicaSetView(self, row, topology());
+    }
+
+    public void update(JournalRow newRow) {
+        row = newRow;
+    }
+
+    /** Jumps to a state whose batches have all been copied. */
+    public void install(JournalState state) {
+        replica.install(state);
+        clock.set(state.timeMillis());
+    }
+}
