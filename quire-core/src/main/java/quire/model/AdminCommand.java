@@ -2,6 +2,7 @@ package quire.model;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** Something asked of the controller. A {@link Receipt} keeps it from being carried out twice. */
 public sealed interface AdminCommand
@@ -44,39 +45,75 @@ public sealed interface AdminCommand
     /** Changes nothing. Like every command, it is answered only once the asking node has all earlier changes. */
     record Sync() implements AdminCommand {}
 
-    static void write(AdminCommand command, ByteWriter out) {
-        switch (command) {
-            case CreateTopic c ->
-                out.int8(0)
-                        .string(c.name())
-                        .int32(c.partitions())
-                        .strings(c.settings())
-                        .int64(c.salt())
-                        .int64(c.tenantId());
-            case DeleteTopic c -> out.int8(1).int64(c.number());
-            case GrowTopic c -> out.int8(2).int64(c.number()).int32(c.partitions());
-            case ConfigureTopic c ->
-                out.int8(3).int64(c.number()).strings(c.set()).list(c.unset(), (key, o) -> o.string(key));
-            case ReserveProducerIds c -> out.int8(4).int32(c.count());
-            case SetDuty c -> out.int8(5).int32(c.node()).constant(c.duty());
-            case AcceptLoss c -> out.int8(6).int32(c.journal());
-            case Sync _ -> out.int8(7);
-            case TenantCommand c -> TenantCommand.write(c, out);
-        }
+    Kinds<AdminCommand> KINDS = new Kinds<AdminCommand>("command")
+            .add(
+                    0,
+                    CreateTopic.class,
+                    (m, out) -> out.string(m.name())
+                            .int32(m.partitions())
+                            .strings(m.settings())
+                            .int64(m.salt())
+                            .int64(m.tenantId()),
+                    in -> new CreateTopic(in.string(), in.int32(), in.strings(), in.int64(), in.int64()))
+            .add(1, DeleteTopic.class, (m, out) -> out.int64(m.number()), in -> new DeleteTopic(in.int64()))
+            .add(
+                    2,
+                    GrowTopic.class,
+                    (m, out) -> out.int64(m.number()).int32(m.partitions()),
+                    in -> new GrowTopic(in.int64(), in.int32()))
+            .add(
+                    3,
+                    ConfigureTopic.class,
+                    (m, out) -> out.int64(m.number()).strings(m.set()).list(m.unset(), (item, o) -> o.string(item)),
+                    in -> new ConfigureTopic(in.int64(), in.strings(), in.list(ByteReader::string)))
+            .add(
+                    4,
+                    ReserveProducerIds.class,
+                    (m, out) -> out.int32(m.count()),
+                    in -> new ReserveProducerIds(in.int32()))
+            .add(
+                    5,
+                    SetDuty.class,
+                    (m, out) -> out.int32(m.node()).constant(m.duty()),
+                    in -> new SetDuty(in.int32(), in.constant(NodeInfo.Duty.values())))
+            .add(6, AcceptLoss.class, (m, out) -> out.int32(m.journal()), in -> new AcceptLoss(in.int32()))
+            .add(7, Sync.class, (_, _) -> {}, _ -> new Sync())
+            .add(
+                    32,
+                    TenantCommand.Create.class,
+                    (m, out) -> out.struct(m.tenant(), Tenant::write).int64(m.salt()),
+                    in -> new TenantCommand.Create(in.struct(Tenant::read), in.int64()))
+            .add(
+                    33,
+                    TenantCommand.Delete.class,
+                    (m, out) -> out.string(m.tenant()).bool(m.withTopics()),
+                    in -> new TenantCommand.Delete(in.string(), in.bool()))
+            .add(
+                    34,
+                    TenantCommand.PutLogin.class,
+                    (m, out) -> out.struct(m.login(), Login::write),
+                    in -> new TenantCommand.PutLogin(in.struct(Login::read)))
+            .add(
+                    35,
+                    TenantCommand.Revoke.class,
+                    (m, out) -> out.string(m.login()),
+                    in -> new TenantCommand.Revoke(in.string()))
+            .add(
+                    36,
+                    TenantCommand.SetQuotas.class,
+                    (m, out) -> out.string(m.tenant()).structs(new TreeMap<>(m.limits()).entrySet(), Quota::write),
+                    in -> new TenantCommand.SetQuotas(in.string(), Quota.read(in)))
+            .add(
+                    37,
+                    TenantCommand.SetSuspended.class,
+                    (m, out) -> out.string(m.tenant()).bool(m.suspended()),
+                    in -> new TenantCommand.SetSuspended(in.string(), in.bool()));
+
+    static void write(AdminCommand value, ByteWriter out) {
+        out.oneOf(KINDS, value);
     }
 
     static AdminCommand read(ByteReader in) {
-        int tag = in.int8();
-        return switch (tag) {
-            case 0 -> new CreateTopic(in.string(), in.int32(), in.strings(), in.int64(), in.int64());
-            case 1 -> new DeleteTopic(in.int64());
-            case 2 -> new GrowTopic(in.int64(), in.int32());
-            case 3 -> new ConfigureTopic(in.int64(), in.strings(), in.list(ByteReader::string));
-            case 4 -> new ReserveProducerIds(in.int32());
-            case 5 -> new SetDuty(in.int32(), in.constant(NodeInfo.Duty.values()));
-            case 6 -> new AcceptLoss(in.int32());
-            case 7 -> new Sync();
-            default -> TenantCommand.read(tag, in);
-        };
+        return in.oneOf(KINDS);
     }
 }

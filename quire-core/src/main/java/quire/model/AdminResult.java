@@ -1,5 +1,7 @@
 package quire.model;
 
+import java.util.Objects;
+
 /**
  * The answer to one {@link AdminCommand}.
  *
@@ -9,17 +11,28 @@ package quire.model;
 public record AdminResult(Code code, long value, String message) {
     public static final AdminResult OK = ok(0);
 
-    public enum Code {
-        OK,
-        ALREADY_EXISTS,
-        NOT_FOUND,
-        INVALID,
-        TOO_FEW_NODES,
+    public enum Code implements Coded {
+        OK(0),
+        ALREADY_EXISTS(1),
+        NOT_FOUND(2),
+        INVALID(3),
+        TOO_FEW_NODES(4),
         /** No controller answered in time. The command may still take effect. */
-        TIMED_OUT,
-        OVER_QUOTA,
+        TIMED_OUT(5),
+        OVER_QUOTA(6),
         /** Too many of the same tenant's commands are waiting. Nothing was done; worth retrying. */
-        THROTTLED
+        THROTTLED(7);
+
+        private final int code;
+
+        Code(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     public static AdminResult ok(long value) {
@@ -38,7 +51,9 @@ public record AdminResult(Code code, long value, String message) {
         out.constant(code).int64(value).string(message);
     }
 
+    /** A code from a newer version is taken as the one that claims nothing about the outcome. */
     public static AdminResult read(ByteReader in) {
-        return new AdminResult(in.constant(Code.values()), in.int64(), in.string());
+        return new AdminResult(
+                Objects.requireNonNullElse(in.constantIfKnown(Code.values()), Code.TIMED_OUT), in.int64(), in.string());
     }
 }

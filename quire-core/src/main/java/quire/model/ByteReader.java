@@ -9,10 +9,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. It trusts no length: bad input only ever causes {@link MalformedException}. */
 public final class ByteReader {
     private final ByteBuffer buffer;
+
+    /** Of the innermost structure that is being read, or else of the buffer. */
+    private int end;
+
+    private boolean inStruct;
 
     public ByteReader(byte[] bytes) {
         this(ByteBuffer.wrap(bytes));
@@ -21,10 +27,11 @@ public final class ByteReader {
     /** Reads from the buffer's position, and advances it. */
     public ByteReader(ByteBuffer buffer) {
         this.buffer = buffer;
+        this.end = buffer.limit();
     }
 
     public byte int8() {
-        return need(1).get();
+        return isPresent(1) ? buffer.get() : 0;
     }
 
     public boolean bool() {
@@ -32,11 +39,11 @@ public final class ByteReader {
     }
 
     public int int32() {
-        return need(4).getInt();
+        return isPresent(4) ? buffer.getInt() : 0;
     }
 
     public long int64() {
-        return need(8).getLong();
+        return isPresent(8) ? buffer.getLong() : 0;
     }
 
     public byte[] bytes() {
@@ -61,42 +68,90 @@ public final class ByteReader {
         return new String(bytes(), StandardCharsets.UTF_8);
     }
 
-    public <E extends Enum<E>> E constant(E[] values) {
-        int ordinal = int8();
-        if (ordinal < 0 || ordinal >= values.length) {
-            throw new MalformedException("unknown constant " + ordinal);
+    /** @throws NewerFormatException if none of the values has the code */
+    public <E extends Coded> E constant(E[] values) {
+        int code = int8();
+        E value = Coded.find(values, code);
+        if (value == null) {
+            throw new NewerFormatException(
+                    "code " + code + " for " + values.getClass().componentType().getSimpleName());
         }
-        return values[ordinal];
+        return value;
+    }
+
+    /** Null if none of the values has the code. */
+    public <E extends Coded> @Nullable E constantIfKnown(E[] values) {
+        return Coded.find(values, int8());
     }
 
     /** The number of items that follow, each of which takes at least a byte. */
     public int count() {
+        return count(1);
+    }
+
+    /** The number of items that follow, each of this size. */
+    public int count(int itemBytes) {
         int count = int32();
-        need(count);
+        need((long) count * itemBytes);
         return count;
     }
 
+    /** Fields that the writer didn't have are read as zero, false or empty. Those that are left unread are skipped. */
+    public <T> T struct(Function<ByteReader, T> read) {
+        int length = count();
+        int outerEnd = end;
+        boolean wasInStruct = inStruct;
+        end = buffer.position() + length;
+        inStruct = true;
+        T value = read.apply(this);
+        buffer.position(end);
+        end = outerEnd;
+        inStruct = wasInStruct;
+        return value;
+    }
+
+    public <T> List<T> structs(Function<ByteReader, T> read) {
+        return items(read, true);
+    }
+
+    /** @throws NewerFormatException if the kind isn't one of these */
+    public <T> T oneOf(Kinds<T> kinds) {
+        return kinds.read(Byte.toUnsignedInt(int8()), this);
+    }
+
     public <T> List<T> list(Function<ByteReader, T> read) {
-        int count = count();
-        List<T> items = new ArrayList<>(Math.min(count, 1024));
-        for (int i = 0; i < count; i++) {
-            items.add(read.apply(this));
-        }
-        return Collections.unmodifiableList(items);
+        return items(read, false);
     }
 
     public Map<String, String> strings() {
         Map<String, String> map = new HashMap<>();
-        for (int i = count(); i > 0; i--) {
-            map.put(string(), string());
-        }
+        structs(in -> Map.entry(in.string(), in.string())).forEach(entry -> map.put(entry.getKey(), entry.getValue()));
         return Map.copyOf(map);
     }
 
-    private ByteBuffer need(int bytes) {
-        if (bytes < 0 || bytes > buffer.remaining()) {
-            throw new MalformedException("expected " + bytes + " more bytes, but " + buffer.remaining() + " remain");
+    private <T> List<T> items(Function<ByteReader, T> read, boolean areStructs) {
+        int count = count();
+        List<T> items = new ArrayList<>(Math.min(count, 1024));
+        for (int i = 0; i < count; i++) {
+            need(1); // A field may be absent, but an item that was counted may not.
+            items.add(areStructs ? struct(read) : read.apply(this));
         }
-        return buffer;
+        return Collections.unmodifiableList(items);
+    }
+
+    /** A structure may end before any field, but not within one. */
+    private boolean isPresent(int bytes) {
+        if (inStruct && buffer.position() == end) {
+            return false;
+        }
+        need(bytes);
+        return true;
+    }
+
+    private void need(long bytes) {
+        int remaining = end - buffer.position();
+        if (bytes < 0 || bytes > remaining) {
+            throw new MalformedException("expected " + bytes + " more bytes, but " + remaining + " remain");
+        }
     }
 }

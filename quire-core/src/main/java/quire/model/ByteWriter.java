@@ -58,11 +58,36 @@ public final class ByteWriter {
         return bytes(value.getBytes(StandardCharsets.UTF_8));
     }
 
-    public ByteWriter constant(Enum<?> value) {
-        return int8(value.ordinal());
+    public ByteWriter constant(Coded value) {
+        return int8(value.code());
     }
 
-    /** A count, then each item. */
+    /**
+     * A length, then the value's fields. A later version may add fields at the end: an older reader skips them, and a newer
+     * one takes those that are absent as zero, false or empty.
+     */
+    public <T> ByteWriter struct(T value, BiConsumer<T, ByteWriter> write) {
+        int start = int32(0).size();
+        write.accept(value, this);
+        buffer.putInt(start - Integer.BYTES, size() - start);
+        return this;
+    }
+
+    /** A count, then each item as a {@link #struct}. */
+    public <T> ByteWriter structs(Collection<T> items, BiConsumer<T, ByteWriter> write) {
+        int32(items.size());
+        for (T item : items) {
+            struct(item, write);
+        }
+        return this;
+    }
+
+    public <T> ByteWriter oneOf(Kinds<T> kinds, T value) {
+        kinds.write(value, this);
+        return this;
+    }
+
+    /** A count, then each item. Items that have fields can gain more only in {@link #structs}. */
     public <T> ByteWriter list(Collection<T> items, BiConsumer<T, ByteWriter> write) {
         int32(items.size());
         for (T item : items) {
@@ -72,7 +97,7 @@ public final class ByteWriter {
     }
 
     public ByteWriter strings(Map<String, String> map) {
-        return list(
+        return structs(
                 new TreeMap<>(map).entrySet(),
                 (entry, out) -> out.string(entry.getKey()).string(entry.getValue()));
     }

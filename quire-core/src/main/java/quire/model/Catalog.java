@@ -159,9 +159,9 @@ public final class Catalog {
     void write(ByteWriter out) {
         out.int64(nextTopicNumber)
                 .int64(deletions)
-                .list(topics(), Topic::write)
-                .list(deletedNameHashes, (hash, o) -> o.int32(hash));
-        tenants.write(out);
+                .structs(topics(), Topic::write)
+                .list(deletedNameHashes, (hash, o) -> o.int32(hash))
+                .structs(tenants.rows(), Tenant::write);
     }
 
     /** The same layout with all its lists empty. */
@@ -173,13 +173,13 @@ public final class Catalog {
     }
 
     /** Catches up with a later copy in place, so that readers never see a half-empty catalog. */
-    void advanceTo(ByteReader in, CatalogImage.Rows leftOut, ClusterState.Observer observer) {
+    Catalog advanceTo(ByteReader in, CatalogImage.Rows leftOut, ClusterState.Observer observer) {
         long next = in.int64();
         long deleted = in.int64();
-        List<Topic> topics = Stream.concat(in.list(Topic::read).stream(), leftOut.topics().stream())
+        List<Topic> topics = Stream.concat(in.structs(Topic::read).stream(), leftOut.topics().stream())
                 .toList();
         List<Integer> deletedNames = in.list(ByteReader::int32);
-        List<Tenant> listed = in.list(Tenant::read);
+        List<Tenant> listed = in.structs(Tenant::read);
         Set<Long> kept = topics.stream().map(Topic::number).collect(Collectors.toSet());
         for (Topic topic : List.copyOf(byNumber.values())) {
             if (!kept.contains(topic.number())) {
@@ -203,5 +203,6 @@ public final class Catalog {
         deletions = deleted;
         deletedNameHashes.clear();
         deletedNameHashes.addAll(deletedNames);
+        return this;
     }
 }

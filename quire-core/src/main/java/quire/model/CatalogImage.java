@@ -28,6 +28,14 @@ public final class CatalogImage {
 
     public record Rows(List<Topic> topics, List<Tenant> tenants) {
         static final Rows NONE = new Rows(List.of(), List.of());
+
+        public void write(ByteWriter out) {
+            out.structs(topics, Topic::write).structs(tenants, Tenant::write);
+        }
+
+        public static Rows read(ByteReader in) {
+            return new Rows(in.structs(Topic::read), in.structs(Tenant::read));
+        }
     }
 
     /** @param fingerprint of the whole image that these shelves complete */
@@ -81,21 +89,20 @@ public final class CatalogImage {
                         .tenants()
                         .add(tenant));
         return ofShelves(shelves.stream()
-                .map(shelf -> new ByteWriter()
-                        .list(shelf.topics(), Topic::write)
-                        .list(shelf.tenants(), Tenant::write)
-                        .toArray())
+                .map(shelf -> new ByteWriter().struct(shelf, Rows::write).toArray())
                 .toList());
     }
 
     public byte[] encode() {
-        return new ByteWriter().list(shelves, (shelf, o) -> o.bytes(shelf)).toArray();
+        return MetadataFormat.start()
+                .list(shelves, (shelf, o) -> o.bytes(shelf))
+                .toArray();
     }
 
     /** Takes any bytes. It needs no stored checksum, since a damaged shelf's digest matches nobody's. */
     public static CatalogImage decode(byte[] bytes) {
         try {
-            List<byte[]> shelves = new ByteReader(bytes).list(ByteReader::bytes);
+            List<byte[]> shelves = MetadataFormat.open(bytes).list(ByteReader::bytes);
             return shelves.size() == SHELVES ? ofShelves(shelves) : EMPTY;
         } catch (MalformedException _) {
             return EMPTY;
@@ -133,9 +140,9 @@ public final class CatalogImage {
         }
         Rows rows = new Rows(new ArrayList<>(), new ArrayList<>());
         for (byte[] shelf : merged) {
-            ByteReader in = new ByteReader(shelf);
-            rows.topics().addAll(in.list(Topic::read));
-            rows.tenants().addAll(in.list(Tenant::read));
+            Rows shelved = new ByteReader(shelf).struct(Rows::read);
+            rows.topics().addAll(shelved.topics());
+            rows.tenants().addAll(shelved.tenants());
         }
         return Optional.of(rows);
     }

@@ -27,40 +27,57 @@ public sealed interface Change {
 
     record PutReceipt(Receipt receipt) implements Change {}
 
-    static void write(Change change, ByteWriter out) {
-        switch (change) {
-            case Founded(long clusterId) -> out.int8(0).int64(clusterId);
-            case BeginTenure c ->
-                out.int8(20).int64(c.id()).int64(c.nextTopicNumber()).int64(c.nextProducerId());
-            case BeginEra(Lineage.Era era) -> era.write(out.int8(21));
-            case PutNode(NodeInfo node) -> node.write(out.int8(1));
-            case RemoveNode(int node) -> out.int8(2).int32(node);
-            case PutJournal(JournalRow row) -> row.write(out.int8(3));
-            case PutTopic(Topic topic) -> topic.write(out.int8(4));
-            case RemoveTopic(long number) -> out.int8(5).int64(number);
-            case ReserveProducerIds(long next) -> out.int8(6).int64(next);
-            case PutTenant(Tenant tenant) -> tenant.write(out.int8(7));
-            case RemoveTenant(String name) -> out.int8(8).string(name);
-            case PutReceipt(Receipt receipt) -> receipt.write(out.int8(9));
-        }
+    Kinds<Change> KINDS = new Kinds<Change>("metadata change")
+            .add(0, Founded.class, (m, out) -> out.int64(m.clusterId()), in -> new Founded(in.int64()))
+            .add(
+                    1,
+                    PutNode.class,
+                    (m, out) -> out.struct(m.node(), NodeInfo::write),
+                    in -> new PutNode(in.struct(NodeInfo::read)))
+            .add(2, RemoveNode.class, (m, out) -> out.int32(m.node()), in -> new RemoveNode(in.int32()))
+            .add(
+                    3,
+                    PutJournal.class,
+                    (m, out) -> out.struct(m.row(), JournalRow::write),
+                    in -> new PutJournal(in.struct(JournalRow::read)))
+            .add(
+                    4,
+                    PutTopic.class,
+                    (m, out) -> out.struct(m.topic(), Topic::write),
+                    in -> new PutTopic(in.struct(Topic::read)))
+            .add(5, RemoveTopic.class, (m, out) -> out.int64(m.number()), in -> new RemoveTopic(in.int64()))
+            .add(
+                    6,
+                    ReserveProducerIds.class,
+                    (m, out) -> out.int64(m.nextProducerId()),
+                    in -> new ReserveProducerIds(in.int64()))
+            .add(
+                    7,
+                    PutTenant.class,
+                    (m, out) -> out.struct(m.tenant(), Tenant::write),
+                    in -> new PutTenant(in.struct(Tenant::read)))
+            .add(8, RemoveTenant.class, (m, out) -> out.string(m.name()), in -> new RemoveTenant(in.string()))
+            .add(
+                    9,
+                    PutReceipt.class,
+                    (m, out) -> out.struct(m.receipt(), Receipt::write),
+                    in -> new PutReceipt(in.struct(Receipt::read)))
+            .add(
+                    10,
+                    BeginTenure.class,
+                    (m, out) -> out.int64(m.id()).int64(m.nextTopicNumber()).int64(m.nextProducerId()),
+                    in -> new BeginTenure(in.int64(), in.int64(), in.int64()))
+            .add(
+                    11,
+                    BeginEra.class,
+                    (m, out) -> out.struct(m.era(), Lineage.Era::write),
+                    in -> new BeginEra(in.struct(Lineage.Era::read)));
+
+    static void write(Change value, ByteWriter out) {
+        out.oneOf(KINDS, value);
     }
 
     static Change read(ByteReader in) {
-        int tag = in.int8();
-        return switch (tag) {
-            case 0 -> new Founded(in.int64());
-            case 20 -> new BeginTenure(in.int64(), in.int64(), in.int64());
-            case 21 -> new BeginEra(Lineage.Era.read(in));
-            case 1 -> new PutNode(NodeInfo.read(in));
-            case 2 -> new RemoveNode(in.int32());
-            case 3 -> new PutJournal(JournalRow.read(in));
-            case 4 -> new PutTopic(Topic.read(in));
-            case 5 -> new RemoveTopic(in.int64());
-            case 6 -> new ReserveProducerIds(in.int64());
-            case 7 -> new PutTenant(Tenant.read(in));
-            case 8 -> new RemoveTenant(in.string());
-            case 9 -> new PutReceipt(Receipt.read(in));
-            default -> throw new MalformedException("unknown kind of metadata change " + tag);
-        };
+        return in.oneOf(KINDS);
     }
 }

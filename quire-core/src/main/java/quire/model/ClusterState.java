@@ -4,13 +4,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of all that the controller has committed. One thread advances it; any may read it. */
 public final class ClusterState {
-    private static final int FORMAT = 1;
-
     private final Catalog catalog = new Catalog();
     private volatile Topology topology = Topology.EMPTY;
     private volatile long clusterId;
@@ -130,7 +128,7 @@ public final class ClusterState {
     }
 
     public byte[] snapshot() {
-        return snapshot(catalog::write, receipts);
+        return snapshot(Catalog::write, receipts);
     }
 
     /**
@@ -138,17 +136,22 @@ public final class ClusterState {
      * travel as a {@link CatalogImage}. Receipts and deleted names are left out, since only controllers read them.
      */
     public byte[] outline() {
-        return snapshot(catalog::writeOutline, new Receipts());
+        return snapshot(Catalog::writeOutline, new Receipts());
     }
 
-    private byte[] snapshot(Consumer<ByteWriter> catalogWriter, Receipts included) {
-        ByteWriter out = new ByteWriter().int8(FORMAT).int64(version);
-        lineage.write(out);
-        out.int64(clusterId).int64(nextProducerId);
-        out.list(topology.nodes().values(), NodeInfo::write).list(topology.journals(), JournalRow::write);
-        catalogWriter.accept(out);
-        included.write(out);
-        return out.toArray();
+    private byte[] snapshot(BiConsumer<Catalog, ByteWriter> catalogWriter, Receipts included) {
+        return MetadataFormat.start()
+                .struct(
+                        this,
+                        (_, out) -> out.int64(version)
+                                .struct(lineage, Lineage::write)
+                                .int64(clusterId)
+                                .int64(nextProducerId)
+                                .structs(topology.nodes().values(), NodeInfo::write)
+                                .structs(topology.journals(), JournalRow::write)
+                                .struct(catalog, catalogWriter)
+                                .structs(included.all(), Receipt::write))
+                .toArray();
     }
 
     /** Jumps ahead to a snapshot. Returns false, and does nothing, unless it came from this state. */
@@ -158,12 +161,12 @@ public final class ClusterState {
 
     /** The same for an {@link #outline}, and the rows that it left out. */
     public boolean advanceTo(byte[] snapshot, CatalogImage.Rows leftOut, Observer observer) {
-        ByteReader in = new ByteReader(snapshot);
-        if (in.int8() != FORMAT) {
-            throw new MalformedException("this metadata snapshot was written by a newer version of Quire");
-        }
+        return MetadataFormat.open(snapshot).struct(in -> advanceTo(in, leftOut, observer));
+    }
+
+    private boolean advanceTo(ByteReader in, CatalogImage.Rows leftOut, Observer observer) {
         long newVersion = in.int64();
-        Lineage newLineage = Lineage.read(in);
+        Lineage newLineage = in.struct(Lineage::read);
         if (newVersion <= version || !newLineage.includes(bookmark(), newVersion)) {
             return false;
         }
@@ -171,10 +174,10 @@ public final class ClusterState {
         clusterId = in.int64();
         nextProducerId = in.int64();
         var nodes = new TreeMap<Integer, NodeInfo>();
-        in.list(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
-        topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.list(JournalRow::read));
-        catalog.advanceTo(in, leftOut, observer);
-        receipts = Receipts.read(in);
+        in.structs(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
+        topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.structs(JournalRow::read));
+        in.struct(rows -> catalog.advanceTo(rows, leftOut, observer));
+        receipts = Receipts.of(in.structs(Receipt::read));
         version = newVersion;
         return true;
     }

@@ -8,10 +8,10 @@ package quire.model;
  */
 public record Entry(long position, int epoch, long timeMillis, Payload payload) {
     public void write(ByteWriter out) {
-        Payload.write(payload, out.int64(position).int32(epoch).int64(timeMillis));
+        out.int64(position).int32(epoch).int64(timeMillis).oneOf(Payload.KINDS, payload);
     }
 
     public static Entry read(ByteReader in) {
-        return new Entry(in.int64(), in.int32(), in.int64(), Payload.read(in));
+        return new Entry(in.int64(), in.int32(), in.int64(), in.oneOf(Payload.KINDS));
     }
 }

@@ -27,26 +27,40 @@ public sealed interface JournalRequest {
     /** The leader of this epoch has met a replica, the witness, that has committed entries which its own log lacks. */
     record ReportFork(int journal, int epoch, int witness) implements JournalRequest {}
 
-    static void write(JournalRequest request, ByteWriter out) {
-        out.int32(request.journal());
-        switch (request) {
-            case ProposeInSync r -> out.int8(0).int32(r.version()).list(r.members(), Member::write);
-            case Resign r -> out.int8(1).int32(r.epoch()).int32(r.successor()).bool(r.unfit());
-            case ReportLog r ->
-                out.int8(2).int32(r.epoch()).int32(r.lastEpoch()).int64(r.end()).int64(r.committedEnd());
-            case ReportFork r -> out.int8(3).int32(r.epoch()).int32(r.witness());
-        }
+    Kinds<JournalRequest> KINDS = new Kinds<JournalRequest>("journal request")
+            .add(
+                    0,
+                    ProposeInSync.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.version()).structs(m.members(), Member::write),
+                    in -> new ProposeInSync(in.int32(), in.int32(), in.structs(Member::read)))
+            .add(
+                    1,
+                    Resign.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.epoch())
+                            .int32(m.successor())
+                            .bool(m.unfit()),
+                    in -> new Resign(in.int32(), in.int32(), in.int32(), in.bool()))
+            .add(
+                    2,
+                    ReportLog.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.epoch())
+                            .int32(m.lastEpoch())
+                            .int64(m.end())
+                            .int64(m.committedEnd()),
+                    in -> new ReportLog(in.int32(), in.int32(), in.int32(), in.int64(), in.int64()))
+            .add(
+                    3,
+                    ReportFork.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).int32(m.witness()),
+                    in -> new ReportFork(in.int32(), in.int32(), in.int32()));
+
+    static void write(JournalRequest value, ByteWriter out) {
+        out.oneOf(KINDS, value);
     }
 
     static JournalRequest read(ByteReader in) {
-        int journal = in.int32();
-        int tag = in.int8();
-        return switch (tag) {
-            case 0 -> new ProposeInSync(journal, in.int32(), in.list(Member::read));
-            case 1 -> new Resign(journal, in.int32(), in.int32(), in.bool());
-            case 2 -> new ReportLog(journal, in.int32(), in.int32(), in.int64(), in.int64());
-            case 3 -> new ReportFork(journal, in.int32(), in.int32());
-            default -> throw new MalformedException("unknown kind of journal request " + tag);
-        };
+        return in.oneOf(KINDS);
     }
 }

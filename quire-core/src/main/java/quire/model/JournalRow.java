@@ -138,9 +138,14 @@ public record JournalRow(
     }
 
     public void write(ByteWriter out) {
-        out.int32(id).int32(version).int32(epoch).int32(leader);
-        out.list(replicas, (node, o) -> o.int32(node)).list(inSync, Member::write);
-        out.int32(leaving).int32(lossEpoch);
+        out.int32(id)
+                .int32(version)
+                .int32(epoch)
+                .int32(leader)
+                .list(replicas, (item, o) -> o.int32(item))
+                .structs(inSync, Member::write)
+                .int32(leaving)
+                .int32(lossEpoch);
     }
 
     public static JournalRow read(ByteReader in) {
@@ -150,7 +155,7 @@ public record JournalRow(
                 in.int32(),
                 in.int32(),
                 in.list(ByteReader::int32),
-                in.list(Member::read),
+                in.structs(Member::read),
                 in.int32(),
                 in.int32());
     }

@@ -75,11 +75,10 @@ public record Lineage(Era era, List<Tenure> tenures) {
     }
 
     void write(ByteWriter out) {
-        era.write(out);
-        out.list(tenures, Tenure::write);
+        out.struct(era, Era::write).structs(tenures, Tenure::write);
     }
 
     static Lineage read(ByteReader in) {
-        return new Lineage(Era.read(in), in.list(Tenure::read));
+        return new Lineage(in.struct(Era::read), in.structs(Tenure::read));
     }
 }

@@ -1,7 +1,7 @@
 package quire.model;
 
 /** Bytes from a disk or a peer are not what their format allows. */
-public final class MalformedException extends RuntimeException {
+public class MalformedException extends RuntimeException {
     public MalformedException(String message) {
         super(message);
     }

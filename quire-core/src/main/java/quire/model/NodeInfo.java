@@ -7,21 +7,43 @@ package quire.model;
  * @param rack empty if it has none
  */
 public record NodeInfo(Member member, Address address, String rack, Liveness liveness, Duty duty) {
-    public enum Liveness {
-        LIVE,
+    public enum Liveness implements Coded {
+        LIVE(0),
         /** Asked to stop, and passing on its journals. */
-        STOPPING,
+        STOPPING(1),
         /** Gone or silent. Clients aren't told of it. */
-        FENCED
+        FENCED(2);
+
+        private final int code;
+
+        Liveness(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     /** What the operator wants of the node. It outlasts restarts. */
-    public enum Duty {
-        NORMAL,
+    public enum Duty implements Coded {
+        NORMAL(0),
         /** Keeps its replicas, but leads nothing and stays out of the in-sync sets. */
-        MAINTENANCE,
+        MAINTENANCE(1),
         /** Gives its replicas to other nodes, and is forgotten once it has none and is stopped. */
-        DECOMMISSION
+        DECOMMISSION(2);
+
+        private final int code;
+
+        Duty(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     public int id() {
@@ -51,15 +73,17 @@ public record NodeInfo(Member member, Address address, String rack, Liveness liv
     }
 
     public void write(ByteWriter out) {
-        member.write(out);
-        address.write(out);
-        out.string(rack).constant(liveness).constant(duty);
+        out.struct(member, Member::write)
+                .struct(address, Address::write)
+                .string(rack)
+                .constant(liveness)
+                .constant(duty);
     }
 
     public static NodeInfo read(ByteReader in) {
         return new NodeInfo(
-                Member.read(in),
-                Address.read(in),
+                in.struct(Member::read),
+                in.struct(Address::read),
                 in.string(),
                 in.constant(Liveness.values()),
                 in.constant(Duty.values()));

@@ -60,34 +60,41 @@ public sealed interface Payload {
         return 32
                 + switch (this) {
                     case Batch batch -> batch.bytes().length;
-                    case Trims trims -> 44 * trims.trims().size();
+                    case Trims trims -> 48 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
-                    case ExpireProducers expired -> 16 * expired.cutoffs().size();
+                    case ExpireProducers expired -> 20 * expired.cutoffs().size();
                     case EpochStart _ -> 0;
                 };
     }
 
-    /** A batch's bytes come last, so that a reader who knows their length can find them. */
-    static void write(Payload payload, ByteWriter out) {
-        switch (payload) {
-            case Batch(long partitionId, byte[] bytes) ->
-                out.int8(0).int64(partitionId).bytes(bytes);
-            case EpochStart _ -> out.int8(1);
-            case Trims(var trims) -> out.int8(2).list(trims, Trim::write);
-            case DeletePartitions(var ids) -> out.int8(3).list(ids, (id, o) -> o.int64(id));
-            case ExpireProducers(var cutoffs) -> out.int8(4).list(cutoffs, ProducerCutoff::write);
-        }
+    Kinds<Payload> KINDS = new Kinds<Payload>("journal entry")
+            .add(
+                    0,
+                    Batch.class,
+                    (m, out) -> out.int64(m.partitionId()).bytes(m.bytes()),
+                    in -> new Batch(in.int64(), Batches.read(in)))
+            .add(1, EpochStart.class, (_, _) -> {}, _ -> new EpochStart())
+            .add(
+                    2,
+                    Trims.class,
+                    (m, out) -> out.structs(m.trims(), Trim::write),
+                    in -> new Trims(in.structs(Trim::read)))
+            .add(
+                    3,
+                    DeletePartitions.class,
+                    (m, out) -> out.list(m.partitionIds(), (item, o) -> o.int64(item)),
+                    in -> new DeletePartitions(in.list(ByteReader::int64)))
+            .add(
+                    4,
+                    ExpireProducers.class,
+                    (m, out) -> out.structs(m.cutoffs(), ProducerCutoff::write),
+                    in -> new ExpireProducers(in.structs(ProducerCutoff::read)));
+
+    static void write(Payload value, ByteWriter out) {
+        out.oneOf(KINDS, value);
     }
 
     static Payload read(ByteReader in) {
-        int tag = in.int8();
-        return switch (tag) {
-            case 0 -> new Batch(in.int64(), Batches.read(in));
-            case 1 -> new EpochStart();
-            case 2 -> new Trims(in.list(Trim::read));
-            case 3 -> new DeletePartitions(in.list(ByteReader::int64));
-            case 4 -> new ExpireProducers(in.list(ProducerCutoff::read));
-            default -> throw new MalformedException("unknown kind of journal entry " + tag);
-        };
+        return in.oneOf(KINDS);
     }
 }

@@ -1,38 +1,44 @@
 package quire.model;
 
-import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A limit on one tenant. Some apply on each node separately, and others to the whole cluster. Stored by ordinal. */
-public enum Quota {
+/** A limit on one tenant. Some apply on each node separately, and others to the whole cluster. */
+public enum Quota implements Coded {
     /** A second. */
-    BYTES_IN(32L << 20),
+    BYTES_IN(0, 32L << 20),
     /** A second. */
-    BYTES_OUT(64L << 20),
+    BYTES_OUT(1, 64L << 20),
     /** A second. */
-    REQUESTS(10_000),
-    PARTITIONS(1000),
-    GROUPS(100),
-    CONNECTIONS(1000),
+    REQUESTS(2, 10_000),
+    PARTITIONS(3, 1000),
+    GROUPS(4, 100),
+    CONNECTIONS(5, 1000),
     /** Counting each message once, however many replicas it has. */
-    STORED_BYTES(100L << 30),
+    STORED_BYTES(6, 100L << 30),
     /** How long any of its topics may keep a message, whatever the topic's own setting. */
-    RETENTION_MS(Long.MAX_VALUE),
+    RETENTION_MS(7, Long.MAX_VALUE),
     /** Of memory, for the groups' offsets, members and assignments. */
-    GROUP_BYTES(32L << 20),
+    GROUP_BYTES(8, 32L << 20),
     /** In all the groups together, with those that are still joining. */
-    GROUP_MEMBERS(2000);
+    GROUP_MEMBERS(9, 2000);
 
     public static final long UNLIMITED = Long.MAX_VALUE;
 
+    private final int code;
     private final long builtIn;
 
-    Quota(long builtIn) {
+    Quota(int code, long builtIn) {
+        this.code = code;
         this.builtIn = builtIn;
+    }
+
+    @Override
+    public int code() {
+        return code;
     }
 
     /** For a tenant that can log in, unless an operator has said otherwise. */
@@ -53,17 +59,26 @@ public enum Quota {
         return Stream.of(values()).filter(quota -> quota.key().equals(key)).findFirst();
     }
 
-    static void write(Map<Quota, Long> limits, ByteWriter out) {
-        out.list(
-                new TreeMap<>(limits).entrySet(),
-                (limit, o) -> o.constant(limit.getKey()).int64(limit.getValue()));
+    static void write(Map.Entry<Quota, Long> limit, ByteWriter out) {
+        out.constant(limit.getKey()).int64(limit.getValue());
     }
 
+    /** For a command, which must not seem to succeed with a part of it left out. */
     static Map<Quota, Long> read(ByteReader in) {
-        Map<Quota, Long> limits = new EnumMap<>(Quota.class);
-        for (int i = in.count(); i > 0; i--) {
-            limits.put(in.constant(values()), in.int64());
-        }
-        return Map.copyOf(limits);
+        return toMap(in.structs(i -> Map.entry(i.constant(values()), i.int64())).stream());
+    }
+
+    /** For a row. It leaves out the quotas of newer versions, which this one couldn't enforce. */
+    static Map<Quota, Long> readKnown(ByteReader in) {
+        return toMap(in
+                .structs(
+                        i -> Optional.ofNullable(i.constantIfKnown(values())).map(quota -> Map.entry(quota, i.int64())))
+                .stream()
+                .flatMap(Optional::stream));
+    }
+
+    private static Map<Quota, Long> toMap(Stream<Map.Entry<Quota, Long>> limits) {
+        return limits.collect(
+                Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue, (_, later) -> later));
     }
 }

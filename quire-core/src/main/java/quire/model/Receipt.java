@@ -9,11 +9,10 @@ import java.util.List;
  */
 public record Receipt(Member from, long requestId, long floor, List<AdminResult> results) {
     void write(ByteWriter out) {
-        from.write(out);
-        out.int64(requestId).int64(floor).list(results, AdminResult::write);
+        out.struct(from, Member::write).int64(requestId).int64(floor).structs(results, AdminResult::write);
     }
 
     static Receipt read(ByteReader in) {
-        return new Receipt(Member.read(in), in.int64(), in.int64(), in.list(AdminResult::read));
+        return new Receipt(in.struct(Member::read), in.int64(), in.int64(), in.structs(AdminResult::read));
     }
 }

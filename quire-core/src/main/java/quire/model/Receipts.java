@@ -39,18 +39,15 @@ public final class Receipts {
         return receipts != null && receipts.getFirst().from().equals(member) ? receipts : List.of();
     }
 
-    void write(ByteWriter out) {
-        out.list(byNode.values(), (receipts, o) -> o.list(receipts, Receipt::write));
+    List<Receipt> all() {
+        return byNode.values().stream().flatMap(List::stream).toList();
     }
 
-    static Receipts read(ByteReader in) {
+    static Receipts of(List<Receipt> receipts) {
         Receipts all = new Receipts();
-        for (List<Receipt> receipts : in.list(i -> i.list(Receipt::read))) {
-            if (receipts.isEmpty()) {
-                throw new MalformedException("a node's list of receipts is empty");
-            }
-            all.byNode.put(receipts.getFirst().from().node(), receipts);
-        }
+        receipts.forEach(receipt -> all.byNode
+                .computeIfAbsent(receipt.from().node(), _ -> new ArrayList<>())
+                .add(receipt));
         return all;
     }
 }

@@ -2,6 +2,7 @@ package quire.model;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,13 +82,23 @@ public record Tenant(
     }
 
     public void write(ByteWriter out) {
-        id.write(out.string(name));
-        Quota.write(quotas, out.list(logins, Login::write).bool(hasHadLogin));
-        out.bool(suspended).bool(deleted);
+        out.string(name)
+                .struct(id, TenantId::write)
+                .structs(logins, Login::write)
+                .bool(hasHadLogin)
+                .structs(new TreeMap<>(quotas).entrySet(), Quota::write)
+                .bool(suspended)
+                .bool(deleted);
     }
 
     public static Tenant read(ByteReader in) {
         return new Tenant(
-                in.string(), TenantId.read(in), in.list(Login::read), in.bool(), Quota.read(in), in.bool(), in.bool());
+                in.string(),
+                in.struct(TenantId::read),
+                in.structs(Login::read),
+                in.bool(),
+                Quota.readKnown(in),
+                in.bool(),
+                in.bool());
     }
 }

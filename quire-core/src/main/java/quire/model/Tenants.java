@@ -90,10 +90,6 @@ public final class Tenants {
         put(Tenant.afterDeletion(name, idOf(name)), ClusterState.Observer.NONE);
     }
 
-    void write(ByteWriter out) {
-        out.list(byName.values(), Tenant::write);
-    }
-
     /** Catches up with a later copy in place, so that no login is ever missing by mistake. */
     void advanceTo(List<Tenant> later, ClusterState.Observer observer) {
         Set<String> kept = later.stream().map(Tenant::name).collect(Collectors.toSet());

@@ -193,9 +193,9 @@ public final class Topic {
         long number = in.int64();
         long salt = in.int64();
         long firstNewProducerId = in.int64();
-        int[] journals = new int[in.count()];
+        int[] journals = new int[in.count(Integer.BYTES)];
         Arrays.setAll(journals, _ -> in.int32());
-        long[] additions = new long[in.count()];
+        long[] additions = new long[in.count(Long.BYTES)];
         Arrays.setAll(additions, _ -> in.int64());
         return new Topic(name, number, salt, firstNewProducerId, journals, additions, in.strings());
     }

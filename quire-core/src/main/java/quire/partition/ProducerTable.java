@@ -217,7 +217,7 @@ public final class ProducerTable {
                 count += lengthOf(row);
             }
         }
-        out.words(LongBuffer.wrap(rows, 0, count)).list(cutoffs, ProducerCutoff::write);
+        out.words(LongBuffer.wrap(rows, 0, count)).structs(cutoffs, ProducerCutoff::write);
     }
 
     void readChanges(ByteReader in) {
@@ -229,7 +229,7 @@ public final class ProducerTable {
             adoptRow(checkedLength(newEnd));
         }
         firstChanged = end;
-        expire(in.list(ProducerCutoff::read), _ -> {});
+        expire(in.structs(ProducerCutoff::read), _ -> {});
         newCutoffs = new HashMap<>();
     }
 

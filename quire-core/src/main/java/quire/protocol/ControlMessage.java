@@ -5,18 +5,13 @@ import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Bookmark;
-import quire.model.ByteReader;
-import quire.model.ByteWriter;
 import quire.model.CatalogImage;
 import quire.model.JournalRequest;
-import quire.model.MalformedException;
 import quire.model.Member;
 import quire.model.Message;
 
 /** Between a node and the controllers. */
 public sealed interface ControlMessage extends Message {
-    int FIRST_TAG = 32;
-
     @Override
     default Lane lane() {
         return Lane.CONTROL;
@@ -113,81 +108,4 @@ public sealed interface ControlMessage extends Message {
 
     /** Lets a node find out whether it hears anybody, when it hears no controller, or a peer whose connection broke. */
     record Knock(boolean answer) implements ControlMessage {}
-
-    @Override
-    default void write(ByteWriter out) {
-        switch (this) {
-            case Hello m -> {
-                m.address().write(out.int8(FIRST_TAG).int64(m.clusterId()).string(m.rack()));
-                m.history().write(out);
-            }
-            case IdClaimed m -> {
-                m.claimant().write(out.int8(FIRST_TAG + 20));
-                m.address().write(out);
-            }
-            case IdInUse m -> {
-                m.claimant().write(out.int8(FIRST_TAG + 21));
-                m.address().write(out);
-            }
-            case Rejection m -> {
-                m.of().write(out.int8(FIRST_TAG + 22));
-                out.bool(m.fatal()).string(m.reason());
-            }
-            case Pong m ->
-                m.report().write(out.int8(FIRST_TAG + 1).bool(m.stopping()).int64(m.version()));
-            case Pull m -> m.after().write(out.int8(FIRST_TAG + 2));
-            case AboutJournal m -> JournalRequest.write(m.request(), out.int8(FIRST_TAG + 3));
-            case AdminRequest m ->
-                out.int8(FIRST_TAG + 4)
-                        .int64(m.id())
-                        .int64(m.floor())
-                        .string(m.caller())
-                        .list(m.commands(), AdminCommand::write);
-            case Offer m ->
-                out.int8(FIRST_TAG + 5).int64(m.clusterId()).int64(m.version()).bool(m.registered());
-            case Ping m ->
-                m.metadata()
-                        .write(out.int8(FIRST_TAG + 6).int64(m.clusterId()).int64(m.term()))
-                        .int32(m.relief());
-            case Commit m -> out.int8(FIRST_TAG + 7).bytes(m.changeSet());
-            case Backlog m ->
-                out.int8(FIRST_TAG + 8).bytes(m.snapshot()).list(m.changeSets(), (set, o) -> o.bytes(set));
-            case AdminReply m ->
-                out.int8(FIRST_TAG + 9).int64(m.id()).int64(m.version()).list(m.results(), AdminResult::write);
-            case Yield m ->
-                out.int8(FIRST_TAG + 10).int32(m.journal()).int32(m.epoch()).int32(m.successor());
-            case Knock m -> out.int8(FIRST_TAG + 11).bool(m.answer());
-            case FirstPull m -> out.int8(FIRST_TAG + 12).list(m.digests(), (digest, o) -> o.bytes(digest));
-            case Outset m -> m.rows().write(out.int8(FIRST_TAG + 13).bytes(m.outline()));
-        }
-    }
-
-    static ControlMessage read(int tag, ByteReader in) {
-        return switch (tag - FIRST_TAG) {
-            case 0 -> readHello(in);
-            case 1 -> new Pong(in.bool(), in.int64(), NodeReport.read(in));
-            case 2 -> new Pull(Bookmark.read(in));
-            case 3 -> new AboutJournal(JournalRequest.read(in));
-            case 4 -> new AdminRequest(in.int64(), in.int64(), in.string(), in.list(AdminCommand::read));
-            case 5 -> new Offer(in.int64(), in.int64(), in.bool());
-            case 6 -> new Ping(in.int64(), in.int64(), Bookmark.read(in), in.int32());
-            case 7 -> new Commit(in.bytes());
-            case 8 -> new Backlog(in.bytes(), in.list(ByteReader::bytes));
-            case 9 -> new AdminReply(in.int64(), in.int64(), in.list(AdminResult::read));
-            case 10 -> new Yield(in.int32(), in.int32(), in.int32());
-            case 11 -> new Knock(in.bool());
-            case 12 -> new FirstPull(in.list(ByteReader::bytes));
-            case 13 -> new Outset(in.bytes(), CatalogImage.Difference.read(in));
-            case 20 -> new IdClaimed(Member.read(in), Address.read(in));
-            case 21 -> new IdInUse(Member.read(in), Address.read(in));
-            case 22 -> new Rejection(Member.read(in), in.bool(), in.string());
-            default -> throw new MalformedException("unknown kind of control message " + tag);
-        };
-    }
-
-    private static Hello readHello(ByteReader in) {
-        long clusterId = in.int64();
-        String rack = in.string();
-        return new Hello(clusterId, Address.read(in), rack, NodeHistory.read(in));
-    }
 }

@@ -2,17 +2,12 @@ package quire.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quire.model.ByteReader;
-import quire.model.ByteWriter;
 import quire.model.CommittedBatch;
-import quire.model.MalformedException;
 import quire.model.Message;
 import quire.model.OffsetRange;
 
 /** For copying what is committed from one replica to another, by partition instead of in journal order. */
 public sealed interface CopyMessage extends Message {
-    int FIRST_TAG = 16;
-
     int journal();
 
     /** Replicas that differ in this may differ in what they have committed, and must not copy from each other. */
@@ -53,48 +48,4 @@ public sealed interface CopyMessage extends Message {
     record SomeBatches(
             int journal, int lossEpoch, long id, int replies, List<CommittedBatch> batches, List<OffsetRange> remaining)
             implements CopyMessage {}
-
-    @Override
-    default void write(ByteWriter out) {
-        switch (this) {
-            case WantState _ -> head(0, out);
-            case State m -> head(1, out).bytes(m.encoded());
-            case WantBatches m ->
-                head(2, out)
-                        .int64(m.id())
-                        .int32(m.replies())
-                        .int64(m.position())
-                        .list(m.ranges(), OffsetRange::write);
-            case SomeBatches m ->
-                head(3, out)
-                        .int64(m.id())
-                        .int32(m.replies())
-                        .list(m.batches(), CommittedBatch::write)
-                        .list(m.remaining(), OffsetRange::write);
-        }
-    }
-
-    private ByteWriter head(int kind, ByteWriter out) {
-        return out.int8(FIRST_TAG + kind).int32(journal()).int32(lossEpoch());
-    }
-
-    static CopyMessage read(int tag, ByteReader in) {
-        int journal = in.int32();
-        int lossEpoch = in.int32();
-        return switch (tag - FIRST_TAG) {
-            case 0 -> new WantState(journal, lossEpoch);
-            case 1 -> new State(journal, lossEpoch, in.bytes());
-            case 2 ->
-                new WantBatches(journal, lossEpoch, in.int64(), in.int32(), in.int64(), in.list(OffsetRange::read));
-            case 3 ->
-                new SomeBatches(
-                        journal,
-                        lossEpoch,
-                        in.int64(),
-                        in.int32(),
-                        in.list(CommittedBatch::read),
-                        in.list(OffsetRange::read));
-            default -> throw new MalformedException("unknown kind of copy message " + tag);
-        };
-    }
 }

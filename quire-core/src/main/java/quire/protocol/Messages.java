@@ -1,20 +1,262 @@
 package quire.protocol;
 
+import quire.model.Address;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Bookmark;
 import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.CatalogImage;
+import quire.model.CommittedBatch;
+import quire.model.Entry;
+import quire.model.JournalRequest;
+import quire.model.Kinds;
+import quire.model.Member;
 import quire.model.Message;
+import quire.model.NewerFormatException;
+import quire.model.OffsetRange;
+import quire.protocol.ControlMessage.AboutJournal;
+import quire.protocol.ControlMessage.AdminReply;
+import quire.protocol.ControlMessage.AdminRequest;
+import quire.protocol.ControlMessage.Backlog;
+import quire.protocol.ControlMessage.Commit;
+import quire.protocol.ControlMessage.FirstPull;
+import quire.protocol.ControlMessage.Hello;
+import quire.protocol.ControlMessage.IdClaimed;
+import quire.protocol.ControlMessage.IdInUse;
+import quire.protocol.ControlMessage.Knock;
+import quire.protocol.ControlMessage.Offer;
+import quire.protocol.ControlMessage.Outset;
+import quire.protocol.ControlMessage.Ping;
+import quire.protocol.ControlMessage.Pong;
+import quire.protocol.ControlMessage.Pull;
+import quire.protocol.ControlMessage.Rejection;
+import quire.protocol.ControlMessage.Yield;
+import quire.protocol.CopyMessage.SomeBatches;
+import quire.protocol.CopyMessage.State;
+import quire.protocol.CopyMessage.WantBatches;
+import quire.protocol.CopyMessage.WantState;
+import quire.protocol.ReplicationMessage.Ack;
+import quire.protocol.ReplicationMessage.Append;
+import quire.protocol.ReplicationMessage.Deposed;
+import quire.protocol.ReplicationMessage.LogShape;
+import quire.protocol.ReplicationMessage.Probe;
+import quire.protocol.ReplicationMessage.Run;
+import quire.protocol.ReplicationMessage.TooFarBehind;
+import quire.protocol.StoredBytesMessage.StoredBytes;
+import quire.protocol.StoredBytesMessage.TenantJournals;
+import quire.protocol.StoredBytesMessage.WantStoredBytes;
 
-/** Reads any message between nodes. */
+/** The number and the fields of every kind of message between nodes. CONTRIBUTING.md says how to add to them. */
 public final class Messages {
+    private static final int APPEND = 2;
+
+    static final Kinds<Message> KINDS = new Kinds<Message>("message")
+            .add(
+                    0,
+                    Probe.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()),
+                    in -> new Probe(in.int32(), in.int32()))
+            .add(
+                    1,
+                    LogShape.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.epoch())
+                            .int64(m.committedEnd())
+                            .int32(m.committedEpoch())
+                            .structs(m.uncommitted(), Run::write),
+                    in -> new LogShape(in.int32(), in.int32(), in.int64(), in.int32(), in.structs(Run::read)))
+            .add(
+                    APPEND,
+                    Append.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.epoch())
+                            .int64(m.position())
+                            .int32(m.epochBefore())
+                            .int64(m.committedEnd())
+                            .int64(m.round())
+                            .int64(m.timeMillis())
+                            .structs(m.entries(), Entry::write),
+                    in -> new Append(
+                            in.int32(),
+                            in.int32(),
+                            in.int64(),
+                            in.int32(),
+                            in.int64(),
+                            in.int64(),
+                            in.int64(),
+                            in.structs(Entry::read)))
+            .add(
+                    3,
+                    Ack.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.epoch())
+                            .int64(m.flushedEnd())
+                            .int64(m.committedEnd())
+                            .int64(m.round())
+                            .int64(m.headroom()),
+                    in -> new Ack(in.int32(), in.int32(), in.int64(), in.int64(), in.int64(), in.int64()))
+            .add(
+                    4,
+                    TooFarBehind.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).int64(m.start()),
+                    in -> new TooFarBehind(in.int32(), in.int32(), in.int64()))
+            .add(
+                    5,
+                    Deposed.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()),
+                    in -> new Deposed(in.int32(), in.int32()))
+            .add(
+                    16,
+                    WantState.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.lossEpoch()),
+                    in -> new WantState(in.int32(), in.int32()))
+            .add(
+                    17,
+                    State.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.lossEpoch()).bytes(m.encoded()),
+                    in -> new State(in.int32(), in.int32(), in.bytes()))
+            .add(
+                    18,
+                    WantBatches.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.lossEpoch())
+                            .int64(m.id())
+                            .int32(m.replies())
+                            .int64(m.position())
+                            .structs(m.ranges(), OffsetRange::write),
+                    in -> new WantBatches(
+                            in.int32(), in.int32(), in.int64(), in.int32(), in.int64(), in.structs(OffsetRange::read)))
+            .add(
+                    19,
+                    SomeBatches.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.lossEpoch())
+                            .int64(m.id())
+                            .int32(m.replies())
+                            .structs(m.batches(), CommittedBatch::write)
+                            .structs(m.remaining(), OffsetRange::write),
+                    in -> new SomeBatches(
+                            in.int32(),
+                            in.int32(),
+                            in.int64(),
+                            in.int32(),
+                            in.structs(CommittedBatch::read),
+                            in.structs(OffsetRange::read)))
+            .add(
+                    28,
+                    WantStoredBytes.class,
+                    (m, out) -> out.int64(m.id()).structs(m.tenants(), TenantJournals::write),
+                    in -> new WantStoredBytes(in.int64(), in.structs(TenantJournals::read)))
+            .add(
+                    29,
+                    StoredBytes.class,
+                    (m, out) -> out.int64(m.id()).list(m.bytes(), (item, o) -> o.int64(item)),
+                    in -> new StoredBytes(in.int64(), in.list(ByteReader::int64)))
+            .add(
+                    32,
+                    Hello.class,
+                    (m, out) -> out.int64(m.clusterId())
+                            .struct(m.address(), Address::write)
+                            .string(m.rack())
+                            .struct(m.history(), NodeHistory::write),
+                    in -> new Hello(in.int64(), in.struct(Address::read), in.string(), in.struct(NodeHistory::read)))
+            .add(
+                    33,
+                    Pong.class,
+                    (m, out) -> out.bool(m.stopping()).int64(m.version()).struct(m.report(), NodeReport::write),
+                    in -> new Pong(in.bool(), in.int64(), in.struct(NodeReport::read)))
+            .add(
+                    34,
+                    Pull.class,
+                    (m, out) -> out.struct(m.after(), Bookmark::write),
+                    in -> new Pull(in.struct(Bookmark::read)))
+            .add(
+                    35,
+                    AboutJournal.class,
+                    (m, out) -> out.oneOf(JournalRequest.KINDS, m.request()),
+                    in -> new AboutJournal(in.oneOf(JournalRequest.KINDS)))
+            .add(
+                    36,
+                    AdminRequest.class,
+                    (m, out) -> out.int64(m.id())
+                            .int64(m.floor())
+                            .string(m.caller())
+                            .list(m.commands(), AdminCommand::write),
+                    in -> new AdminRequest(in.int64(), in.int64(), in.string(), in.list(AdminCommand::read)))
+            .add(
+                    37,
+                    Offer.class,
+                    (m, out) -> out.int64(m.clusterId()).int64(m.version()).bool(m.registered()),
+                    in -> new Offer(in.int64(), in.int64(), in.bool()))
+            .add(
+                    38,
+                    Ping.class,
+                    (m, out) -> out.int64(m.clusterId())
+                            .int64(m.term())
+                            .struct(m.metadata(), Bookmark::write)
+                            .int32(m.relief()),
+                    in -> new Ping(in.int64(), in.int64(), in.struct(Bookmark::read), in.int32()))
+            .add(39, Commit.class, (m, out) -> out.bytes(m.changeSet()), in -> new Commit(in.bytes()))
+            .add(
+                    40,
+                    Backlog.class,
+                    (m, out) -> out.bytes(m.snapshot()).list(m.changeSets(), (item, o) -> o.bytes(item)),
+                    in -> new Backlog(in.bytes(), in.list(ByteReader::bytes)))
+            .add(
+                    41,
+                    AdminReply.class,
+                    (m, out) -> out.int64(m.id()).int64(m.version()).structs(m.results(), AdminResult::write),
+                    in -> new AdminReply(in.int64(), in.int64(), in.structs(AdminResult::read)))
+            .add(
+                    42,
+                    Yield.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).int32(m.successor()),
+                    in -> new Yield(in.int32(), in.int32(), in.int32()))
+            .add(43, Knock.class, (m, out) -> out.bool(m.answer()), in -> new Knock(in.bool()))
+            .add(
+                    44,
+                    FirstPull.class,
+                    (m, out) -> out.list(m.digests(), (item, o) -> o.bytes(item)),
+                    in -> new FirstPull(in.list(ByteReader::bytes)))
+            .add(
+                    45,
+                    Outset.class,
+                    (m, out) -> out.bytes(m.outline()).struct(m.rows(), CatalogImage.Difference::write),
+                    in -> new Outset(in.bytes(), in.struct(CatalogImage.Difference::read)))
+            .add(
+                    46,
+                    IdClaimed.class,
+                    (m, out) -> out.struct(m.claimant(), Member::write).struct(m.address(), Address::write),
+                    in -> new IdClaimed(in.struct(Member::read), in.struct(Address::read)))
+            .add(
+                    47,
+                    IdInUse.class,
+                    (m, out) -> out.struct(m.claimant(), Member::write).struct(m.address(), Address::write),
+                    in -> new IdInUse(in.struct(Member::read), in.struct(Address::read)))
+            .add(
+                    48,
+                    Rejection.class,
+                    (m, out) ->
+                            out.struct(m.of(), Member::write).bool(m.fatal()).string(m.reason()),
+                    in -> new Rejection(in.struct(Member::read), in.bool(), in.string()));
+
     private Messages() {}
 
+    public static void write(Message message, ByteWriter out) {
+        out.oneOf(KINDS, message);
+    }
+
+    /**
+     * @throws UnknownMessageException if it is from a newer version, and may be treated as lost
+     * @throws NewerFormatException if it brings a journal entry from a newer version, which no replica may pass over
+     */
     public static Message read(ByteReader in) {
-        int tag = in.int8();
-        if (tag >= ControlMessage.FIRST_TAG) {
-            return ControlMessage.read(tag, in);
+        int kind = Byte.toUnsignedInt(in.int8());
+        try {
+            return KINDS.read(kind, in);
+        } catch (NewerFormatException e) {
+            throw kind == APPEND ? e : new UnknownMessageException(kind, e);
         }
-        if (tag >= StoredBytesMessage.FIRST_TAG) {
-            return StoredBytesMessage.read(tag, in);
-        }
-        return tag >= CopyMessage.FIRST_TAG ? CopyMessage.read(tag, in) : ReplicationMessage.read(tag, in);
     }
 }

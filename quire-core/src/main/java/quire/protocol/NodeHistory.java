@@ -18,7 +18,15 @@ import quire.model.JournalRow;
  * @param highestTopicNumber among the partitions that it held when it started
  */
 public record NodeHistory(Bookmark onDisk, Bookmark inMemory, List<HeldLog> logs, long highestTopicNumber) {
-    public record HeldLog(int journal, int lastEpoch) {}
+    public record HeldLog(int journal, int lastEpoch) {
+        void write(ByteWriter out) {
+            out.int32(journal).int32(lastEpoch);
+        }
+
+        static HeldLog read(ByteReader in) {
+            return new HeldLog(in.int32(), in.int32());
+        }
+    }
 
     /** What the node knows and the state doesn't, leaving aside losses that an operator has accepted. */
     public Optional<String> unknownTo(ClusterState state) {
@@ -53,13 +61,14 @@ public record NodeHistory(Bookmark onDisk, Bookmark inMemory, List<HeldLog> logs
     }
 
     void write(ByteWriter out) {
-        inMemory.write(onDisk.write(out))
-                .list(logs, (log, o) -> o.int32(log.journal()).int32(log.lastEpoch()))
+        out.struct(onDisk, Bookmark::write)
+                .struct(inMemory, Bookmark::write)
+                .structs(logs, HeldLog::write)
                 .int64(highestTopicNumber);
     }
 
     static NodeHistory read(ByteReader in) {
         return new NodeHistory(
-                Bookmark.read(in), Bookmark.read(in), in.list(i -> new HeldLog(i.int32(), i.int32())), in.int64());
+                in.struct(Bookmark::read), in.struct(Bookmark::read), in.structs(HeldLog::read), in.int64());
     }
 }

@@ -16,7 +16,15 @@ import quire.model.ByteWriter;
  */
 public record NodeReport(
         List<Load> loads, List<Delay> delays, Commits commits, int relief, boolean hasRoom, List<Integer> holed) {
-    public record Load(int journal, long costPerSecond, long retainedBytes) {}
+    public record Load(int journal, long costPerSecond, long retainedBytes) {
+        void write(ByteWriter out) {
+            out.int32(journal).int64(costPerSecond).int64(retainedBytes);
+        }
+
+        static Load read(ByteReader in) {
+            return new Load(in.int32(), in.int64(), in.int64());
+        }
+    }
 
     /**
      * Some entries that a follower was sent.
@@ -27,6 +35,14 @@ public record NodeReport(
     public record Delay(int node, int entries, long micros, long rivalMicros) {
         public Delay plus(Delay other) {
             return new Delay(node, entries + other.entries, micros + other.micros, rivalMicros + other.rivalMicros);
+        }
+
+        void write(ByteWriter out) {
+            out.int32(node).int32(entries).int64(micros).int64(rivalMicros);
+        }
+
+        static Delay read(ByteReader in) {
+            return new Delay(in.int32(), in.int32(), in.int64(), in.int64());
         }
     }
 
@@ -39,32 +55,30 @@ public record NodeReport(
         public double meanMicros() {
             return (double) micros / batches;
         }
+
+        void write(ByteWriter out) {
+            out.int64(batches).int64(micros);
+        }
+
+        static Commits read(ByteReader in) {
+            return new Commits(in.int64(), in.int64());
+        }
     }
 
     void write(ByteWriter out) {
-        out.list(
-                        loads,
-                        (load, o) -> o.int32(load.journal())
-                                .int64(load.costPerSecond())
-                                .int64(load.retainedBytes()))
-                .list(
-                        delays,
-                        (delay, o) -> o.int32(delay.node())
-                                .int32(delay.entries())
-                                .int64(delay.micros())
-                                .int64(delay.rivalMicros()))
-                .int64(commits.batches())
-                .int64(commits.micros())
+        out.structs(loads, Load::write)
+                .structs(delays, Delay::write)
+                .struct(commits, Commits::write)
                 .int32(relief)
                 .bool(hasRoom)
-                .list(holed, (journal, o) -> o.int32(journal));
+                .list(holed, (item, o) -> o.int32(item));
     }
 
     static NodeReport read(ByteReader in) {
         return new NodeReport(
-                in.list(i -> new Load(i.int32(), i.int64(), i.int64())),
-                in.list(i -> new Delay(i.int32(), i.int32(), i.int64(), i.int64())),
-                new Commits(in.int64(), in.int64()),
+                in.structs(Load::read),
+                in.structs(Delay::read),
+                in.struct(Commits::read),
                 in.int32(),
                 in.bool(),
                 in.list(ByteReader::int32));

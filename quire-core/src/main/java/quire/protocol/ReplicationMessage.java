@@ -4,13 +4,10 @@ import java.util.List;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
-import quire.model.MalformedException;
 import quire.model.Message;
 
 /** Between a journal's leader and a follower. Each counts only within the epoch that it names. */
 public sealed interface ReplicationMessage extends Message {
-    int FIRST_TAG = 0;
-
     int journal();
 
     int epoch();
@@ -32,7 +29,15 @@ public sealed interface ReplicationMessage extends Message {
             implements ReplicationMessage {}
 
     /** Entries of one epoch, from the end of the previous run. */
-    record Run(int epoch, long end) {}
+    record Run(int epoch, long end) {
+        void write(ByteWriter out) {
+            out.int32(epoch).int64(end);
+        }
+
+        static Run read(ByteReader in) {
+            return new Run(in.int32(), in.int64());
+        }
+    }
 
     /**
      * Entries from a position on. With none, it still brings news of commits and asks for an {@link Ack}.
@@ -61,59 +66,4 @@ public sealed interface ReplicationMessage extends Message {
 
     /** The sender knows of a later epoch than this. */
     record Deposed(int journal, int epoch) implements ReplicationMessage {}
-
-    @Override
-    default void write(ByteWriter out) {
-        switch (this) {
-            case Probe _ -> head(0, out);
-            case LogShape m ->
-                head(1, out)
-                        .int64(m.committedEnd())
-                        .int32(m.committedEpoch())
-                        .list(m.uncommitted(), (run, o) -> o.int32(run.epoch()).int64(run.end()));
-            case Append m ->
-                head(2, out)
-                        .int64(m.position())
-                        .int32(m.epochBefore())
-                        .int64(m.committedEnd())
-                        .int64(m.round())
-                        .int64(m.timeMillis())
-                        .list(m.entries(), Entry::write);
-            case Ack m ->
-                head(3, out)
-                        .int64(m.flushedEnd())
-                        .int64(m.committedEnd())
-                        .int64(m.round())
-                        .int64(m.headroom());
-            case TooFarBehind m -> head(4, out).int64(m.start());
-            case Deposed _ -> head(5, out);
-        }
-    }
-
-    private ByteWriter head(int kind, ByteWriter out) {
-        return out.int8(FIRST_TAG + kind).int32(journal()).int32(epoch());
-    }
-
-    static ReplicationMessage read(int tag, ByteReader in) {
-        int journal = in.int32();
-        int epoch = in.int32();
-        return switch (tag - FIRST_TAG) {
-            case 0 -> new Probe(journal, epoch);
-            case 1 -> new LogShape(journal, epoch, in.int64(), in.int32(), in.list(i -> new Run(i.int32(), i.int64())));
-            case 2 ->
-                new Append(
-                        journal,
-                        epoch,
-                        in.int64(),
-                        in.int32(),
-                        in.int64(),
-                        in.int64(),
-                        in.int64(),
-                        in.list(Entry::read));
-            case 3 -> new Ack(journal, epoch, in.int64(), in.int64(), in.int64(), in.int64());
-            case 4 -> new TooFarBehind(journal, epoch, in.int64());
-            case 5 -> new Deposed(journal, epoch);
-            default -> throw new MalformedException("unknown kind of replication message " + tag);
-        };
-    }
 }

@@ -98,7 +98,7 @@ record Checkpoint(
             out.list(uncommitted, (extent, o) -> o.int64(extent.address()).int32(extent.length()));
             out.list(installedTransfers, (transfer, o) -> o.int32(transfer));
             out.list(truncations, Holdings.Truncation::write);
-            out.list(earlyTrims, Payload.Trim::write);
+            out.structs(earlyTrims, Payload.Trim::write);
         }
 
         static ReplicaImage readRest(ByteReader in, Map<Integer, List<ByteBuffer>> states) {
@@ -111,7 +111,7 @@ record Checkpoint(
                     in.list(i -> new JournalTail.Extent(i.int64(), i.int32())),
                     in.list(ByteReader::int32),
                     in.list(Holdings.Truncation::read),
-                    in.list(Payload.Trim::read));
+                    in.structs(Payload.Trim::read));
         }
     }
 

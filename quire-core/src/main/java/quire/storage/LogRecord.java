@@ -1,10 +1,13 @@
 package quire.storage;
 
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
+import quire.model.Coded;
 import quire.model.CommittedBatch;
 import quire.model.Entry;
 import quire.model.Payload;
@@ -47,31 +50,43 @@ record LogRecord(long address, ByteBuffer bytes) {
     private static final int EPOCH_AT = 49;
     private static final int UNCOMMITTED_AT = 53;
 
-    private static final Kind[] KINDS = Kind.values();
+    /** Indexed by code. The codes have no gaps. */
+    private static final Kind[] KINDS =
+            Stream.of(Kind.values()).sorted(Comparator.comparingInt(Kind::code)).toArray(Kind[]::new);
 
-    /** The order is part of the format. */
-    enum Kind {
+    enum Kind implements Coded {
         /** Starts every file, and follows joining a cluster. An {@link Identity}. */
-        IDENTITY,
+        IDENTITY(0),
         /** A journal entry that holds a client's batch. */
-        BATCH,
+        BATCH(1),
         /** A committed batch from another replica. */
-        COPY,
+        COPY(2),
         /** Any other journal entry: committed end (8), then the {@link Entry}. */
-        CONTROL,
+        CONTROL(3),
         /** Committed end (8), new end (8). */
-        TRUNCATE,
+        TRUNCATE(4),
         /** Committed end (8), the origin of the copies that it adopts (4), then the state. */
-        INSTALL,
+        INSTALL(5),
         /** A new replica of a journal (4). */
-        CREATE,
-        DROP,
+        CREATE(6),
+        DROP(7),
         /** No body. Follows the last flush before a lull, as proof that the flush finished. */
-        MARK,
+        MARK(8),
         /** Committed end (8), end (8). The entries between them follow once more, and replace the old only if all do. */
-        REWRITE,
+        REWRITE(9),
         /** No body. It follows the last write to a segment, and is no part of the log: the next write replaces it. */
-        END
+        END(10);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     /** The length that the header at this index claims, or 0 if it can't be a header. */
@@ -102,11 +117,7 @@ record LogRecord(long address, ByteBuffer bytes) {
 
     /** Starts a header in an emptied heap buffer. {@link #finishHeader} completes it. */
     static ByteBuffer startHeader(ByteBuffer header, Kind kind, int replica) {
-        return header.clear()
-                .putLong(0)
-                .put((byte) kind.ordinal())
-                .putInt(replica)
-                .putInt(0);
+        return header.clear().putLong(0).put((byte) kind.code()).putInt(replica).putInt(0);
     }
 
     static void putBatchFields(ByteBuffer header, IndexEntry batch, long position, int epoch, int uncommitted) {
@@ -180,7 +191,7 @@ record LogRecord(long address, ByteBuffer bytes) {
             var batch = new Payload.Batch(bytes.getLong(PARTITION_AT), batchBytes(bytes.limit() - BATCH_HEADER_BYTES));
             return new Entry(bytes.getLong(POSITION_AT), bytes.getInt(EPOCH_AT), bytes.getLong(TIME_AT), batch);
         }
-        return Entry.read(afterCommittedEnd());
+        return afterCommittedEnd().struct(Entry::read);
     }
 
     /** For BATCH and COPY. */

@@ -73,8 +73,8 @@ final class LogRecordScanner {
     /** Spares the checksumming of megabytes at every byte of a damaged stretch: only a state can be huge. */
     private boolean isPlausible(int length) {
         return length <= 4 * WINDOW_BYTES
-                || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.INSTALL.ordinal()
-                || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.CONTROL.ordinal();
+                || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.INSTALL.code()
+                || window.get(index() + LogRecord.KIND_AT) == LogRecord.Kind.CONTROL.code();
     }
 
     private boolean mayFollowGap(int length) {

@@ -102,8 +102,7 @@ final class StoredReplica implements Replica {
             located = tail.locate(batch, entry.timeMillis(), address);
             log.appendBatch(located, entry, committedEnd(), batch.bytes());
         } else {
-            ByteWriter body = startBody();
-            entry.write(body);
+            ByteWriter body = startBody().struct(entry, Entry::write);
             log.append(Kind.CONTROL, holdings.key(), body.toArray());
         }
         tail.add(entry, located, address, (int) (log.endAddress() - address));

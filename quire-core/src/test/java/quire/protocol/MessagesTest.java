@@ -28,7 +28,7 @@ class MessagesTest {
         int refused = 0;
         for (Message sample : samples) {
             var out = new ByteWriter();
-            sample.write(out);
+            Messages.write(sample, out);
             assertThat(Messages.read(new ByteReader(out.toArray()))).isEqualTo(sample);
             for (int i = 0; i < 10_000; i++) {
                 byte[] bytes = out.toArray();

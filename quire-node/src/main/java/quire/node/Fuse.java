@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.NewerFormatException;
 
 /**
  * Blows at the first failure that the node can't safely go on from. A state machine that has thrown may be in any
@@ -38,6 +39,8 @@ final class Fuse {
         }
         try {
             task.run();
+        } catch (NewerFormatException e) {
+            blow(String.valueOf(e.getMessage()));
         } catch (RuntimeException | Error e) {
             LOG.error("Unexpected failure on thread {}", Thread.currentThread().getName(), e);
             blow("stopping after an internal error (" + e + "); it is safe to start the node again");

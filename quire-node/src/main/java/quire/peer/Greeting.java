@@ -18,8 +18,8 @@ import quire.model.Message;
  *   12    8 clusterId
  *   20    4 to
  *   24    1 lane
- *   25   20 from           node, incarnation, disk
- *   45    . address        host, port
+ *   25   24 from           length, node, incarnation, disk
+ *   49    . address        length, host, port
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
@@ -29,9 +29,9 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
     private static final int MAGIC = 0x51_55_49_52;
 
     /** The newest version of the messages that this build speaks, and the oldest that it still understands. */
-    static final int VERSION = 4;
+    static final int VERSION = 5;
 
-    private static final int OLDEST_VERSION = 4;
+    private static final int OLDEST_VERSION = 5;
 
     void write(ByteWriter out) {
         out.int32(MAGIC)
@@ -39,9 +39,9 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
                 .int32(OLDEST_VERSION)
                 .int64(clusterId)
                 .int32(to)
-                .constant(lane);
-        from.write(out);
-        address.write(out);
+                .constant(lane)
+                .struct(from, Member::write)
+                .struct(address, Address::write);
     }
 
     static Greeting read(ByteReader in) {
@@ -57,7 +57,7 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
         long clusterId = in.int64();
         int to = in.int32();
         Message.Lane lane = in.constant(Message.Lane.values());
-        return new Greeting(clusterId, Member.read(in), Address.read(in), to, lane);
+        return new Greeting(clusterId, in.struct(Member::read), in.struct(Address::read), to, lane);
     }
 
     boolean isForeignTo(long ownClusterId) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +13,10 @@ import org.slf4j.LoggerFactory;
 import quire.model.ByteReader;
 import quire.model.MalformedException;
 import quire.model.Member;
+import quire.model.Message;
+import quire.model.NewerFormatException;
 import quire.protocol.Messages;
+import quire.protocol.UnknownMessageException;
 
 /** Reads one connection: a greeting, then messages. */
 final class Inbox extends ByteToMessageDecoder {
@@ -23,6 +27,7 @@ final class Inbox extends ByteToMessageDecoder {
 
     private final PeerLinks links;
     private final @Nullable Link dialled;
+    private final BitSet ignoredKinds = new BitSet();
     private @Nullable Member peer;
 
     /** @param dialled the link that made this connection, or null if it was accepted */
@@ -59,7 +64,7 @@ final class Inbox extends ByteToMessageDecoder {
                     peer = greeting.from();
                     links.onGreeting(context.channel(), greeting, dialled);
                 } else {
-                    links.receiver().receive(peer, Messages.read(body));
+                    deliver(peer, body);
                 }
             }
         } catch (MalformedException e) {
@@ -68,6 +73,23 @@ final class Inbox extends ByteToMessageDecoder {
                     "Closing the peer connection with {}: {}", context.channel().remoteAddress(), e.getMessage());
             context.close();
         }
+    }
+
+    private void deliver(Member from, ByteReader body) {
+        Message message;
+        try {
+            message = Messages.read(body);
+        } catch (UnknownMessageException e) {
+            if (!ignoredKinds.get(e.kind())) {
+                ignoredKinds.set(e.kind());
+                LOG.warn("Ignoring messages from node {} that this node can't read: {}", from.node(), e.getMessage());
+            }
+            return;
+        } catch (NewerFormatException e) {
+            links.receiver().fail("can't follow node " + from.node() + ": " + e.getMessage());
+            return;
+        }
+        links.receiver().receive(from, message);
     }
 
     @Override

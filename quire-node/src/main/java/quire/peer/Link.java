@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.model.Member;
 import quire.model.Message;
+import quire.protocol.Messages;
 
 /** The way to one node on one lane. It uses whichever connection came first, and dials when there is none. */
 final class Link {
@@ -49,7 +50,7 @@ final class Link {
             pending = ByteBufAllocator.DEFAULT.directBuffer();
             links.flushSoon(this);
         }
-        links.frames().write(message::write, pending);
+        links.frames().write(out -> Messages.write(message, out), pending);
         if (pending.readableBytes() >= FLUSH_BYTES) {
             flush();
         }

@@ -19,6 +19,7 @@ import quire.model.Message;
 import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.protocol.Messages;
 import quire.security.Tls;
 import quire.security.admission.Stranger;
 
@@ -38,6 +39,9 @@ public final class PeerLinks implements Network {
 
         /** The node with this id belongs to another cluster. */
         void foreign(int node);
+
+        /** A peer has sent something that this node can neither read nor do without. */
+        void fail(String reason);
 
         /** 0 until this node's disk has joined one. */
         long clusterId();
@@ -109,7 +113,7 @@ public final class PeerLinks implements Network {
             if (duplicates.get(caller) instanceof Channel channel) {
                 if (channel.isWritable()) {
                     ByteBuf frame = channel.alloc().directBuffer();
-                    frames.write(message::write, frame);
+                    frames.write(out -> Messages.write(message, out), frame);
                     channel.writeAndFlush(frame, channel.voidPromise());
                 }
             } else {

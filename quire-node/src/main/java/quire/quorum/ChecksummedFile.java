@@ -19,13 +19,14 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * byte size field
- *    0    4 format    0x51460001
- *    4    4 checksum  CRC32C of the file's name, then the content
+ *    0    4 format    0x5146, then the version
+ *    4    4 checksum  CRC32C of the file's name, then the content; xor the version less one
  *    8    n content
  * </pre>
  */
 final class ChecksummedFile {
-    private static final int FORMAT = 0x51460001;
+    private static final int MAGIC = 0x5146;
+    private static final int VERSION = 2;
     private static final int HEADER_BYTES = 8;
     /** The JDK stages each read or write in native memory of the same size. */
     private static final int CHUNK_BYTES = 256 * 1024;
@@ -37,8 +38,9 @@ final class ChecksummedFile {
         try {
             try (FileOutputStream out = new FileOutputStream(temporary.toFile())) {
                 out.write(ByteBuffer.allocate(HEADER_BYTES)
-                        .putInt(FORMAT)
-                        .putInt(checksum(file, content))
+                        .putShort((short) MAGIC)
+                        .putShort((short) VERSION)
+                        .putInt(checksum(file, VERSION, content))
                         .array());
                 for (int at = 0; at < content.length; at += CHUNK_BYTES) {
                     out.write(content, at, Math.min(CHUNK_BYTES, content.length - at));
@@ -52,20 +54,32 @@ final class ChecksummedFile {
         }
     }
 
-    /** Returns nothing if the file is damaged. */
+    /**
+     * Returns nothing if the file is damaged.
+     *
+     * @throws IOException if it is sound but from another version, since a damaged one would be replaced
+     */
     static Optional<byte[]> read(Path file) throws IOException {
         try (FileInputStream raw = new FileInputStream(file.toFile())) {
             DataInputStream in = new DataInputStream(raw);
             int length = raw.available() - HEADER_BYTES;
-            if (length < 0 || in.readInt() != FORMAT) {
+            if (length < 0 || in.readUnsignedShort() != MAGIC) {
                 return Optional.empty();
             }
+            int version = in.readUnsignedShort();
             int expected = in.readInt();
             byte[] content = new byte[length];
             for (int at = 0; at < length; at += CHUNK_BYTES) {
                 in.readFully(content, at, Math.min(CHUNK_BYTES, length - at));
             }
-            return checksum(file, content) == expected ? Optional.of(content) : Optional.empty();
+            if (checksum(file, version, content) != expected) {
+                return Optional.empty();
+            }
+            if (version != VERSION) {
+                throw new IOException("%s is in controller format %d, but this version of Quire reads only format %d."
+                        .formatted(file, version, VERSION));
+            }
+            return Optional.of(content);
         }
     }
 
@@ -75,10 +89,10 @@ final class ChecksummedFile {
         }
     }
 
-    private static int checksum(Path file, byte[] content) {
+    private static int checksum(Path file, int version, byte[] content) {
         CRC32C crc = new CRC32C();
         crc.update(String.valueOf(file.getFileName()).getBytes(UTF_8));
         crc.update(content);
-        return (int) crc.getValue();
+        return (int) crc.getValue() ^ (version - 1);
     }
 }

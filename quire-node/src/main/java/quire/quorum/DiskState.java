@@ -1,11 +1,24 @@
 package quire.quorum;
 
+import quire.model.Coded;
+
 /** What a voter knows about its own disk. Stored and sent by ordinal. */
-enum DiskState {
+enum DiskState implements Coded {
     /** Is empty, and has met no cluster that is already under way. */
-    NEW,
+    NEW(0),
     /** Is known to have lost something, or came empty to a cluster that is under way, and has not caught up yet. */
-    LOST,
+    LOST(1),
     /** Looks whole. It may still be an earlier copy of itself. */
-    KEPT
+    KEPT(2);
+
+    private final int code;
+
+    DiskState(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int code() {
+        return code;
+    }
 }

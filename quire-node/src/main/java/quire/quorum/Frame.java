@@ -6,13 +6,14 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import quire.model.Coded;
 
 /**
  * A request or its reply on the quorum's port. A connection carries one exchange at a time. Big-endian.
  *
  * <pre>
  * byte size field
- *    0    2 format     0x5101
+ *    0    2 format     0x5102
  *    2    1 kind
  *    3    4 from
  *    7    4 to
@@ -23,23 +24,39 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] body) {
-    /** Sent by ordinal. */
-    enum Kind {
-        SURVEY,
-        VOTE,
-        APPEND,
-        SNAPSHOT,
-        STAND,
-        ANSWER,
+    enum Kind implements Coded {
+        SURVEY(0),
+        VOTE(1),
+        APPEND(2),
+        SNAPSHOT(3),
+        STAND(4),
+        ANSWER(5),
         /** The follower is alive, but its disk hasn't finished. */
-        BUSY,
-        REFUSED
+        BUSY(6),
+        REFUSED(7);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
+    }
+
+    static final class OtherVersionException extends ProtocolException {
+        OtherVersionException(int version) {
+            super("it speaks version %d of the quorum protocol, and this node %d".formatted(version, FORMAT & 0xFF));
+        }
     }
 
     static final byte[] EMPTY = new byte[0];
     static final int HEADER_BYTES = 31;
     private static final int FROM_OFFSET = 3;
-    private static final short FORMAT = 0x5101;
+    private static final short FORMAT = 0x5102;
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_ENTRY_BYTES;
 
     Frame refusal() {
@@ -48,7 +65,7 @@ record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] bod
 
     void write(DataOutputStream out) throws IOException {
         out.writeShort(FORMAT);
-        out.writeByte(kind.ordinal());
+        out.writeByte(kind.code());
         out.writeInt(from);
         out.writeInt(to);
         out.writeLong(clusterId);
@@ -66,29 +83,36 @@ record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] bod
     /** Of the frame whose header begins the buffer, with that header. */
     static int sizeOf(ByteBuffer header) throws ProtocolException {
         int length = header.getInt(HEADER_BYTES - Integer.BYTES);
-        if (header.getShort(0) != FORMAT || length < 0 || length > MAX_BODY_BYTES) {
-            throw new ProtocolException("Not a quorum message of a known format");
+        requireFormat(header.getShort(0));
+        if (length < 0 || length > MAX_BODY_BYTES) {
+            throw new ProtocolException("Malformed quorum message");
         }
         return HEADER_BYTES + length;
     }
 
     static Frame read(DataInputStream in) throws IOException {
-        if (in.readShort() != FORMAT) {
-            throw new ProtocolException("Not a quorum message of a known format");
-        }
-        int kind = in.readUnsignedByte();
+        requireFormat(in.readShort());
+        Kind kind = Coded.find(Kind.values(), in.readUnsignedByte());
         int from = in.readInt();
         int to = in.readInt();
         long clusterId = in.readLong();
         long token = in.readLong();
         int length = in.readInt();
-        if (kind >= Kind.values().length || length < 0 || length > MAX_BODY_BYTES) {
+        if (kind == null || length < 0 || length > MAX_BODY_BYTES) {
             throw new ProtocolException("Malformed quorum message");
         }
         byte[] body = in.readNBytes(length); // Allocates only as the bytes arrive.
         if (body.length < length) {
             throw new EOFException();
         }
-        return new Frame(Kind.values()[kind], from, to, clusterId, token, body);
+        return new Frame(kind, from, to, clusterId, token, body);
+    }
+
+    private static void requireFormat(short format) throws ProtocolException {
+        if (format != FORMAT) {
+            throw format >> 8 == FORMAT >> 8
+                    ? new OtherVersionException(format & 0xFF)
+                    : new ProtocolException("Not a quorum message of a known format");
+        }
     }
 }

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import quire.model.ByteReader;
 
 /**
  * What a voter keeps on disk beside Ratis's files, in a {@link ChecksummedFile}.
@@ -27,8 +28,8 @@ record Identity(int nodeId, long clusterId, long termFloor, DiskState disk) {
             return Optional.empty();
         }
         return ChecksummedFile.read(directory.resolve(FILE_NAME))
-                .map(ByteBuffer::wrap)
-                .map(in -> new Identity(in.getInt(), in.getLong(), in.getLong(), DiskState.values()[in.get()]));
+                .map(ByteReader::new)
+                .map(in -> new Identity(in.int32(), in.int64(), in.int64(), in.constant(DiskState.values())));
     }
 
     static boolean exists(Path directory) {
@@ -37,7 +38,7 @@ record Identity(int nodeId, long clusterId, long termFloor, DiskState disk) {
 
     Identity save(Path directory) throws IOException {
         ByteBuffer out = ByteBuffer.allocate(SIZE_BYTES);
-        out.putInt(nodeId).putLong(clusterId).putLong(termFloor).put((byte) disk.ordinal());
+        out.putInt(nodeId).putLong(clusterId).putLong(termFloor).put((byte) disk.code());
         ChecksummedFile.write(directory.resolve(FILE_NAME), out.array());
         return this;
     }

@@ -50,6 +50,9 @@ final class QuorumPort implements AutoCloseable {
     private final CompletableFuture<Handler> handler = new CompletableFuture<>();
     private final GuardedPort port;
 
+    /** Only once, since such a caller tries again many times a second. For the loop only. */
+    private boolean hasWarnedOfVersion;
+
     QuorumPort(QuorumConfig config) throws IOException {
         this.config = config;
         var address = new InetSocketAddress(config.bindHost(), config.self().port());
@@ -148,6 +151,10 @@ final class QuorumPort implements AutoCloseable {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause.getCause() instanceof Frame.OtherVersionException other && !hasWarnedOfVersion) {
+                hasWarnedOfVersion = true;
+                LOG.warn("Refusing the controller at {}: {}", context.channel().remoteAddress(), other.getMessage());
+            }
             LOG.debug("The connection from controller {} ended: {}", caller, cause.toString());
             context.close();
         }

@@ -1,23 +1,17 @@
 package quire.quorum;
 
-import java.nio.ByteBuffer;
-import java.util.HashSet;
 import java.util.Set;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
 
 /**
- * What a voter says about itself when asked. Big-endian.
+ * What a voter says about itself when asked.
  *
- * <pre>
- * byte size field
- *    0    8 clusterId     0 until it founds or joins one
- *    8    8 boot          random at each start
- *   16    1 disk
- *   17    1 stage
- *   18    8 term          the highest it may have acted in
- *   26   16 logEnd        term, index
- *   42    4 leaderId      -1 if it knows of no living leader
- *   46  8*n excusedBoots  those for which the operator has accepted loss
- * </pre>
+ * @param clusterId 0 until it founds or joins one
+ * @param boot random at each start
+ * @param term the highest it may have acted in
+ * @param leaderId -1 if it knows of no living leader
+ * @param excusedBoots those for which the operator has accepted loss
  */
 record Report(
         long clusterId,
@@ -30,34 +24,36 @@ record Report(
         Set<Long> excusedBoots) {
     static final long NO_CLUSTER = 0;
     static final int NO_LEADER = -1;
-    private static final int FIXED_BYTES = 46;
 
     byte[] encode() {
-        ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + Long.BYTES * excusedBoots.size());
-        out.putLong(clusterId).putLong(boot).put((byte) disk.ordinal()).put((byte) stage.ordinal());
-        out.putLong(term).putLong(logEnd.term()).putLong(logEnd.index()).putInt(leaderId);
-        excusedBoots.forEach(out::putLong);
-        return out.array();
+        return new ByteWriter().struct(this, Report::write).toArray();
     }
 
     static Report decode(byte[] bytes) {
-        ByteBuffer in = ByteBuffer.wrap(bytes);
-        return new Report(
-                in.getLong(),
-                in.getLong(),
-                DiskState.values()[in.get()],
-                VoteGate.Stage.values()[in.get()],
-                in.getLong(),
-                new LogEnd(in.getLong(), in.getLong()),
-                in.getInt(),
-                remainingLongs(in));
+        return new ByteReader(bytes).struct(Report::read);
     }
 
-    private static Set<Long> remainingLongs(ByteBuffer in) {
-        Set<Long> values = new HashSet<>();
-        while (in.hasRemaining()) {
-            values.add(in.getLong());
-        }
-        return values;
+    private void write(ByteWriter out) {
+        out.int64(clusterId)
+                .int64(boot)
+                .constant(disk)
+                .constant(stage)
+                .int64(term)
+                .int64(logEnd.term())
+                .int64(logEnd.index())
+                .int32(leaderId)
+                .list(excusedBoots, (excused, o) -> o.int64(excused));
+    }
+
+    private static Report read(ByteReader in) {
+        return new Report(
+                in.int64(),
+                in.int64(),
+                in.constant(DiskState.values()),
+                in.constant(VoteGate.Stage.values()),
+                in.int64(),
+                new LogEnd(in.int64(), in.int64()),
+                in.int32(),
+                Set.copyOf(in.list(ByteReader::int64)));
     }
 }

@@ -3,6 +3,7 @@ package quire.quorum;
 import java.util.Comparator;
 import java.util.stream.Stream;
 import quire.controller.commit.Quorum;
+import quire.model.Coded;
 
 /**
  * What a voter may do, given that its disk may have forgotten votes that it cast and entries that it acknowledged.
@@ -15,13 +16,24 @@ import quire.controller.commit.Quorum;
  */
 record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
     /** Sent by ordinal. */
-    enum Stage {
+    enum Stage implements Coded {
         /** Has no floors yet: takes no part at all. */
-        WAITING,
+        WAITING(0),
         /** Follows a leader, and votes only for a log that reaches the floor. */
-        CATCHING_UP,
+        CATCHING_UP(1),
         /** Its own log has reached the floor: an ordinary Raft voter. */
-        OPEN
+        OPEN(2);
+
+        private final int code;
+
+        Stage(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int code() {
+            return code;
+        }
     }
 
     static final VoteGate CLOSED = new VoteGate(Stage.WAITING, 0, LogEnd.NONE);

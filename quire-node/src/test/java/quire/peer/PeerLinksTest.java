@@ -3,6 +3,9 @@ package quire.peer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -28,9 +32,13 @@ import quire.model.Address;
 import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.Entry;
 import quire.model.Member;
 import quire.model.Message;
+import quire.model.Payload;
 import quire.protocol.ControlMessage;
+import quire.protocol.Messages;
+import quire.protocol.ReplicationMessage;
 
 class PeerLinksTest {
     private static final Message PULL = new ControlMessage.Pull(new Bookmark(0, 1, 7));
@@ -116,6 +124,46 @@ class PeerLinksTest {
     }
 
     @Test
+    void aMessageFromALaterVersionIsIgnoredAndTheLinkIsKept() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+
+        Socket link = sendAsNodeTwo(out -> out.int8(200).string("new"), out -> Messages.write(PULL, out));
+
+        try (link) {
+            one.await("2/20 " + PULL);
+        }
+    }
+
+    @Test
+    void anEntryFromALaterVersionStopsTheNode() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        var append = new ReplicationMessage.Append(
+                1, 2, 5, 2, 4, 1, 9, List.of(new Entry(5, 2, 9, new Payload.EpochStart())));
+
+        Socket link = sendAsNodeTwo(out -> {
+            Messages.write(append, out);
+            out.view().put(out.size() - 5, (byte) 100);
+        });
+
+        try (link) {
+            one.await(
+                    "can't follow node 2: a journal entry of kind 100 was written by a newer version of Quire; upgrade this node");
+        }
+    }
+
+    @SafeVarargs
+    private Socket sendAsNodeTwo(Consumer<ByteWriter>... bodies) throws IOException {
+        ByteBuf bytes = Unpooled.buffer();
+        new Frames().write(new Greeting(5, new Member(2, 20, 0), address(2), 1, Message.Lane.DATA)::write, bytes);
+        for (Consumer<ByteWriter> body : bodies) {
+            new Frames().write(body, bytes);
+        }
+        var socket = new Socket("127.0.0.1", address(1).peerPort());
+        socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+        return socket;
+    }
+
+    @Test
     void garbageClosesItsOwnConnectionOnly() throws Exception {
         Peer one = new Peer(1, 10, 5);
         try (var socket = new Socket("127.0.0.1", address(1).peerPort())) {
@@ -149,6 +197,11 @@ class PeerLinksTest {
                     loop, new Member(id, incarnation, 0), address(id), "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
+        }
+
+        @Override
+        public void fail(String reason) {
+            seen.add(reason);
         }
 
         /** Links may drop messages, so senders repeat them. */

@@ -46,7 +46,7 @@ public class PeerProtocolFuzzTest {
         }
     }
 
-    /** Writes the seeds into the folder that is named. A tag and then zeros is a valid message of nearly every kind. */
+    /** Writes the seeds into the folder that is named. A kind, a length and zeros are a valid message of nearly every kind. */
     public static void fuzzerInitialize(String[] folder) throws IOException {
         var member = new Member(1, 2, 3);
         var address = new Address("host", 9092);
@@ -67,8 +67,8 @@ public class PeerProtocolFuzzTest {
         List<byte[]> seeds = new ArrayList<>(
                 List.of(changes.encode(), state.snapshot(), greeting.toArray(), QuorumFrames.example()));
         IntStream.range(0, 64)
-                .forEach(tag ->
-                        seeds.add(ByteBuffer.allocate(128).put((byte) tag).array()));
+                .forEach(tag -> seeds.add(
+                        ByteBuffer.allocate(128).put((byte) tag).putInt(123).array()));
         for (int i = 0; i < seeds.size(); i++) {
             Files.write(Path.of(folder[0], "seed-" + i), seeds.get(i));
         }
@@ -78,7 +78,7 @@ public class PeerProtocolFuzzTest {
         QuorumFrames.read(input);
         attempt(() -> new Frames().read(Unpooled.wrappedBuffer(input), 1024));
         attempt(() -> Greeting.read(new ByteReader(input)));
-        attempt(() -> Messages.read(new ByteReader(input)).write(new ByteWriter()));
+        attempt(() -> Messages.write(Messages.read(new ByteReader(input)), new ByteWriter()));
         attempt(() -> new ClusterState().apply(ChangeSet.decode(input), ClusterState.Observer.NONE));
         attempt(() -> new ClusterState().advanceTo(input, ClusterState.Observer.NONE));
         attempt(() -> new JournalState().applyChanges(ByteBuffer.wrap(input)));

@@ -128,7 +128,7 @@ public final class SimulatedNetwork {
     void send(NodeProcess sender, int to, Message message) {
         int from = sender.member.node();
         ByteWriter out = new ByteWriter();
-        message.write(out);
+        Messages.write(message, out);
         byte[] bytes = out.toArray();
         world.absorb(Arrays.hashCode(bytes));
         replicationMessages += message.lane() == Message.Lane.CONTROL ? 0 : 1;

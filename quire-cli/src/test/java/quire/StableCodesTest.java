@@ -1,0 +1,67 @@
+package quire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaCodeUnit;
+import com.tngtech.archunit.core.domain.JavaMethodCall;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quire.model.ByteWriter;
+import quire.model.Coded;
+
+class StableCodesTest {
+    private static final JavaClasses QUIRE = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("quire");
+
+    /** Constants may be added. One that is here keeps its byte. */
+    @Test
+    void enumsAreWrittenAsTheBytesOnRecord() {
+        assertThat(QUIRE.stream()
+                        .filter(type -> type.isEnum() && type.isAssignableTo(Coded.class))
+                        .map(type -> type.getSimpleName()
+                                + Stream.of(type.reflect().getEnumConstants())
+                                        .map(constant -> " "
+                                                + new ByteWriter()
+                                                        .constant((Coded) constant)
+                                                        .toArray()[0] + "=" + constant)
+                                        .sorted()
+                                        .collect(Collectors.joining())))
+                .containsExactlyInAnyOrder(
+                        "Code 0=OK 1=ALREADY_EXISTS 2=NOT_FOUND 3=INVALID 4=TOO_FEW_NODES 5=TIMED_OUT 6=OVER_QUOTA 7=THROTTLED",
+                        "Quota 0=BYTES_IN 1=BYTES_OUT 2=REQUESTS 3=PARTITIONS 4=GROUPS 5=CONNECTIONS 6=STORED_BYTES 7=RETENTION_MS 8=GROUP_BYTES 9=GROUP_MEMBERS",
+                        "Liveness 0=LIVE 1=STOPPING 2=FENCED",
+                        "Duty 0=NORMAL 1=MAINTENANCE 2=DECOMMISSION",
+                        "Lane 0=CONTROL 1=DATA 2=BULK",
+                        "Level 0=NONE 1=HOLES 2=INDEX_INCOMPLETE",
+                        "Kind 0=IDENTITY 10=END 1=BATCH 2=COPY 3=CONTROL 4=TRUNCATE 5=INSTALL 6=CREATE 7=DROP 8=MARK 9=REWRITE",
+                        "Kind 0=SURVEY 1=VOTE 2=APPEND 3=SNAPSHOT 4=STAND 5=ANSWER 6=BUSY 7=REFUSED",
+                        "DiskState 0=NEW 1=LOST 2=KEPT",
+                        "Stage 0=WAITING 1=CATCHING_UP 2=OPEN");
+    }
+
+    /** A switch over an enum calls it too, so such a switch belongs in a method of its own. */
+    @Test
+    void nothingThatWritesBytesAsksForAnOrdinal() {
+        assertThat(QUIRE.stream()
+                        .flatMap(type -> type.getCodeUnits().stream())
+                        .filter(code -> calls(code, StableCodesTest::writes)
+                                && calls(code, call -> call.getName().equals("ordinal")))
+                        .map(JavaCodeUnit::getFullName))
+                .isEmpty();
+    }
+
+    private static boolean calls(JavaCodeUnit code, Predicate<JavaMethodCall> wanted) {
+        return code.getMethodCallsFromSelf().stream().anyMatch(wanted);
+    }
+
+    private static boolean writes(JavaMethodCall call) {
+        return (call.getTargetOwner().getSimpleName() + "." + call.getName())
+                .matches("ByteWriter\\..*|ByteBuffer\\.put.*|(ByteBuf|DataOutput.*)\\.write.*");
+    }
+}

@@ -1,0 +1,151 @@
+package quire.protocol;
+
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import quire.model.AdminCommand;
+import quire.model.Batches;
+import quire.model.ByteWriter;
+import quire.model.Change;
+import quire.model.JournalRequest;
+import quire.model.JournalRow;
+import quire.model.Kinds;
+import quire.model.Lineage;
+import quire.model.Message;
+import quire.model.NodeInfo;
+import quire.model.Payload;
+import quire.model.Receipt;
+import quire.model.Tenant;
+import quire.model.Topic;
+import quire.protocol.Layout.Plain;
+import quire.protocol.Layout.Sequence;
+import quire.protocol.Layout.Struct;
+
+/** Makes a {@link Layout} for any type that is sent or stored, with a different value in each field. */
+final class Samples {
+    static final Map<Class<?>, Kinds<?>> FAMILIES = Map.of(
+            Message.class,
+            Messages.KINDS,
+            Change.class,
+            Change.KINDS,
+            Payload.class,
+            Payload.KINDS,
+            AdminCommand.class,
+            AdminCommand.KINDS,
+            JournalRequest.class,
+            JournalRequest.KINDS);
+
+    /** These three stand for classes that aren't records. */
+    record TopicRow(
+            String name,
+            long number,
+            long salt,
+            long firstNewProducerId,
+            List<Integer> journals,
+            List<Long> additions,
+            Map<String, String> settings) {}
+
+    record CatalogRows(
+            long nextTopicNumber,
+            long deletions,
+            List<Topic> topics,
+            List<Integer> deletedNames,
+            List<Tenant> tenants) {}
+
+    record Snapshot(
+            long version,
+            Lineage lineage,
+            long clusterId,
+            long nextProducerId,
+            List<NodeInfo> nodes,
+            List<JournalRow> journals,
+            CatalogRows catalog,
+            List<Receipt> receipts) {}
+
+    final Set<Class<?>> recordsMet = new HashSet<>();
+    private final int listItems;
+    private int next = 1;
+
+    Samples(int listItems) {
+        this.listItems = listItems;
+    }
+
+    static Stream<Class<?>> kindsOf(Class<?> type) {
+        if (type == Message.class) {
+            return Stream.<Class<?>>of(
+                            ReplicationMessage.class, CopyMessage.class, StoredBytesMessage.class, ControlMessage.class)
+                    .flatMap(Samples::kindsOf);
+        }
+        return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(Samples::kindsOf) : Stream.of(type);
+    }
+
+    Layout numbered(int number, Class<?> record) {
+        return new Sequence(List.of(new Plain(new ByteWriter().int8(number)), of(record, false)));
+    }
+
+    Layout of(Type type, boolean zero) {
+        int n = zero ? 0 : next++;
+        var out = new ByteWriter();
+        if (type instanceof ParameterizedType generic) {
+            return collection(generic.getActualTypeArguments(), zero);
+        }
+        Class<?> raw = type == Topic.class ? TopicRow.class : (Class<?>) type;
+        if (raw.isRecord()) {
+            recordsMet.add(raw);
+            List<RecordComponent> components = List.of(raw.getRecordComponents());
+            return new Struct(
+                    components.stream().map(component -> field(component, zero)).toList(),
+                    components.stream().map(component -> field(component, true)).toList());
+        } else if (FAMILIES.get(raw) instanceof Kinds<?> kinds) {
+            Class<?> first = kindsOf(raw)
+                    .filter(kind -> Objects.equals(kinds.numbers().get(kind), 0))
+                    .findFirst()
+                    .orElseThrow();
+            return new Sequence(List.of(new Plain(out.int8(0)), of(first, zero)));
+        } else if (raw.isEnum()) {
+            return new Plain(out.int8(n % raw.getEnumConstants().length));
+        }
+        return new Plain(
+                switch (raw.getSimpleName()) {
+                    case "boolean" -> out.bool(n % 2 == 1);
+                    case "int", "Integer" -> out.int32(n);
+                    case "long", "Long" -> out.int64(n);
+                    case "String" -> out.string(zero ? "" : "s" + n);
+                    case "byte[]" -> out.bytes(new byte[zero ? 0 : Batches.HEADER_BYTES + n]);
+                    default -> throw new AssertionError("no sample for " + type);
+                });
+    }
+
+    private Layout field(RecordComponent component, boolean zero) {
+        // A tenant that has a login insists on it.
+        return !zero && component.getName().equals("hasHadLogin")
+                ? new Plain(new ByteWriter().bool(true))
+                : of(component.getGenericType(), zero);
+    }
+
+    private Layout collection(Type[] arguments, boolean zero) {
+        boolean isMap = arguments.length == 2;
+        int count = zero ? 0 : isMap ? 1 : listItems;
+        List<Layout> parts = new ArrayList<>(List.of(new Plain(new ByteWriter().int32(count))));
+        for (int i = 0; i < count; i++) {
+            parts.add(
+                    isMap
+                            ? new Struct(
+                                    Stream.of(arguments)
+                                            .map(part -> of(part, false))
+                                            .toList(),
+                                    Stream.of(arguments)
+                                            .map(part -> of(part, true))
+                                            .toList())
+                            : of(arguments[0], false));
+        }
+        return new Sequence(parts);
+    }
+}
