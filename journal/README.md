@@ -105,3 +105,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [bounding-strangers](bounding-strangers.md): one guard for four ports, and a TLS record that held an event loop for a quarter of a second
 - [checking-credentials](checking-credentials.md): operators fail closed, certificates fail to the old ones
 - [untangling-the-broker](untangling-the-broker.md): what replaced the shared context, and how equal traces showed that behaviour stayed
+- [formats-that-can-evolve](formats-that-can-evolve.md): structures that grow at the end, measured against protobuf
