@@ -226,7 +226,7 @@ final class ActiveController {
             balance(pending);
         }
         if (history.hasBegunTenure()) {
-            List<AdminQueue.Answer> replies = administer(pending);
+            List<AdminQueue.PendingReply> replies = administer(pending);
             pending.journals().stream()
                     .skip(state.topology().journals().size())
                     .forEach(row -> pending.put(row.bornIn(state.lineage().era().number())));
@@ -267,20 +267,20 @@ final class ActiveController {
         }
     }
 
-    private List<AdminQueue.Answer> administer(PendingCommit pending) {
+    private List<AdminQueue.PendingReply> administer(PendingCommit pending) {
         if (adminRequests.isEmpty()) {
             return List.of();
         }
         AdminCommandExecutor executor = new AdminCommandExecutor(
                 state, pending, journal -> elector.acceptLoss(journal, pending), config::journalsWanted, topicNames);
         boolean isUrgent = pending.movesLeadership();
-        List<AdminQueue.Answer> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
+        List<AdminQueue.PendingReply> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
         // Requests that can only wait are looked at again at each tick.
         decisionDue = !adminRequests.isEmpty() && (isUrgent || !answers.isEmpty());
         return answers;
     }
 
-    private void commit(List<Change> changes, List<AdminQueue.Answer> replies) {
+    private void commit(List<Change> changes, List<AdminQueue.PendingReply> replies) {
         if (changes.isEmpty() && replies.isEmpty()) {
             return;
         }

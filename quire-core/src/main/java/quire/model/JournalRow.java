@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param version rises with every change, for compare-and-set
  * @param epoch rises whenever the leader changes or a replica goes; it is also the leader epoch that clients see
  * @param leader a node in {@code inSync}, or {@link #NOBODY}
- * @param replicas three nodes, the {@link #home} first, or four while the last takes over from {@code leaving}
+ * @param replicas three nodes, the {@link #preferredLeader} first, or four while the last takes over from {@code leaving}
  * @param inSync at least two members, each of which has flushed everything committed. Some may have stopped since.
  * @param leaving the replica that is dropped once its successor is in sync, or {@link #NOBODY}
  * @param lossEpoch the epoch in which an operator last accepted loss, or 0. Older logs may disagree with today's.
@@ -33,14 +33,14 @@ public record JournalRow(
         return leader != NOBODY;
     }
 
-    /** The node that should lead it. Another stands in while that one can't. */
-    public int home() {
+    /** The node that should lead it. Another leads while that one can't. */
+    public int preferredLeader() {
         return replicas.getFirst();
     }
 
-    /** Whether its home doesn't lead it, but is meant to. */
-    public boolean isAway() {
-        return leader != home() && leaving != home();
+    /** Whether its preferred leader doesn't lead it, but is meant to. */
+    public boolean awaitsPreferredLeader() {
+        return leader != preferredLeader() && leaving != preferredLeader();
     }
 
     public boolean isLedBy(Member member) {
@@ -121,7 +121,7 @@ public record JournalRow(
         return withReplicas(Stream.concat(replicas.stream(), Stream.of(to)).toList(), from);
     }
 
-    public JournalRow withHome(int replica) {
+    public JournalRow withPreferredLeader(int replica) {
         return withReplicas(
                 replicas.stream()
                         .sorted(Comparator.comparing(node -> node != replica))

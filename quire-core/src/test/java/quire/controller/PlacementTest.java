@@ -16,7 +16,8 @@ class PlacementTest {
         List<JournalRow> journals = new ModelCluster(30, racks, 0.5, 1).journals();
 
         var journalsByLink = journals.stream()
-                .flatMap(row -> row.replicas().stream().skip(1).map(follower -> List.of(row.home(), follower)))
+                .flatMap(row ->
+                        row.replicas().stream().skip(1).map(follower -> List.of(row.preferredLeader(), follower)))
                 .collect(Collectors.groupingBy(link -> link, Collectors.counting()));
         assertThat(journals.stream().map(row -> Set.copyOf(row.replicas())).distinct())
                 .hasSizeGreaterThan(270);

@@ -102,9 +102,9 @@ final class CompleteListing implements Broker.Listener {
 
     /** A node that is drained, or that takes long to catch up, must not hold up all listings for as long as that lasts. */
     private boolean isAwaitedHere(JournalRow row, Topology topology) {
-        return row.isAway()
-                && row.home() == directory.broker().nodeId()
-                && topology.node(row.home()) instanceof NodeInfo self
+        return row.awaitsPreferredLeader()
+                && row.preferredLeader() == directory.broker().nodeId()
+                && topology.node(row.preferredLeader()) instanceof NodeInfo self
                 && self.duty() == NodeInfo.Duty.NORMAL
                 && nanoClock.getAsLong() - lastMoveNanos < CLIENT_TIMEOUT.toNanos();
     }

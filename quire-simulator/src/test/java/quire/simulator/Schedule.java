@@ -99,7 +99,8 @@ final class Schedule {
         world.runFor(5 * World.SECOND);
         world.runUntil(
                 () -> cluster.topology().journals().stream()
-                        .anyMatch(row -> replicas ? row.leaving() != JournalRow.NOBODY : row.leader() != row.home()),
+                        .anyMatch(row ->
+                                replicas ? row.leaving() != JournalRow.NOBODY : row.leader() != row.preferredLeader()),
                 100 * World.MILLI,
                 60 * World.SECOND);
         nemesis.rage(world.between(3 * World.SECOND, 10 * World.SECOND));

@@ -43,6 +43,6 @@ public final class PreferredLeadershipWait {
     }
 
     private boolean awaits(JournalRow row) {
-        return row.home() == node && row.hasLeader() && row.isAway();
+        return row.preferredLeader() == node && row.hasLeader() && row.awaitsPreferredLeader();
     }
 }

@@ -29,14 +29,14 @@ public final class AdminQueue {
     /** By then the node has sent it again, unless it has given up. */
     private static final int HOLD_TICKS = 3 * Ticks.PER_SECOND;
 
-    public record Answer(int node, long requestId, List<AdminResult> results) {}
+    public record PendingReply(int node, long requestId, List<AdminResult> results) {}
 
-    private record Arrival(Member from, AdminRequest request, long tick) {}
+    private record QueuedRequest(Member from, AdminRequest request, long tick) {}
 
     /** A node has one request out for each caller, but for its own two. */
-    private record Place(Member from, String caller, boolean isSync) {}
+    private record QueueKey(Member from, String caller, boolean isSync) {}
 
-    private final Map<Place, Arrival> waiting = new LinkedHashMap<>();
+    private final Map<QueueKey, QueuedRequest> waiting = new LinkedHashMap<>();
     private final AdminPacing pacing;
     private long tick;
 
@@ -46,8 +46,8 @@ public final class AdminQueue {
 
     public void add(Member from, AdminRequest request) {
         waiting.merge(
-                new Place(from, request.caller(), request.isOnlySync()),
-                new Arrival(from, request, tick),
+                new QueueKey(from, request.caller(), request.isOnlySync()),
+                new QueuedRequest(from, request, tick),
                 (earlier, later) -> later.request().id() < earlier.request().id() ? earlier : later);
     }
 
@@ -58,17 +58,17 @@ public final class AdminQueue {
     public void tick() {
         tick++;
         pacing.tick();
-        waiting.values().removeIf(arrival -> tick - arrival.tick() > HOLD_TICKS);
+        waiting.values().removeIf(queued -> tick - queued.tick() > HOLD_TICKS);
     }
 
     /**
-     * Puts as many commands into the draft as fit. The answers hold only if it commits.
+     * Puts as many commands into the pending commit as fit. The answers hold only if it commits.
      *
      * @param isUrgent whether the commit is to carry nothing but nodes' own requests
      */
-    public List<Answer> serve(
+    public List<PendingReply> serve(
             AdminCommandExecutor executor, Receipts committed, PendingCommit pending, boolean isUrgent) {
-        List<Map.Entry<Place, Arrival>> turns = waiting.entrySet().stream()
+        List<Map.Entry<QueueKey, QueuedRequest>> turns = waiting.entrySet().stream()
                 .filter(turn -> isUrgent
                         ? isNodesOwn(turn.getKey())
                         : pacing.credit(turn.getKey().caller()) > 0)
@@ -77,7 +77,7 @@ public final class AdminQueue {
                 .map(Map.Entry::copyOf)
                 .toList();
         Receipts receipts = committed.copy();
-        List<Answer> answers = new ArrayList<>();
+        List<PendingReply> answers = new ArrayList<>();
         long room = COMMIT_BYTES;
         for (var turn : turns) {
             Member from = turn.getValue().from();
@@ -108,12 +108,12 @@ public final class AdminQueue {
                 }
             }
             waiting.remove(turn.getKey());
-            answers.add(new Answer(from.node(), request.id(), results));
+            answers.add(new PendingReply(from.node(), request.id(), results));
         }
         return answers;
     }
 
-    private static boolean isNodesOwn(Place place) {
-        return place.caller().equals(AdminCallers.NODE);
+    private static boolean isNodesOwn(QueueKey key) {
+        return key.caller().equals(AdminCallers.NODE);
     }
 }

@@ -17,9 +17,9 @@ import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
- * Evens out leadership by choosing journals' homes; {@code PreferredLeaderRestorer} then makes the handovers. Each one sends hundreds
- * of partitions' clients looking for their leader, so it takes a lasting outlier and a clear gain to start a round of
- * moves. The round also mends what is nearly as bad, which would otherwise start the next.
+ * Evens out leadership by choosing journals' preferred leaders; {@code PreferredLeaderRestorer} then makes the handovers.
+ * Each one sends hundreds of partitions' clients looking for their leader, so it takes a lasting imbalance and a clear
+ * gain to start a round of moves. The round also corrects what is nearly as bad, which would otherwise start the next.
  */
 final class LeaderBalancer {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
@@ -30,14 +30,14 @@ final class LeaderBalancer {
     private static final double MARGIN_TO_GO_ON = 0.12;
 
     /** A lighter journal is moved only for its own clients' sake, off an overloaded node. */
-    private static final double TRIFLE = 0.5;
+    private static final double LEAST_WEIGHT = 0.5;
 
-    private static final double GIANT_SHARES = 0.8;
+    private static final double OVERSIZED_SHARES = 0.8;
 
-    /** For which a journal that has been moved stays put, unless its new home proves strained. */
+    /** For which a journal that has been moved stays put, unless its new leader proves slow. */
     private static final int REST_SECONDS = 60;
 
-    private record Move(JournalRow row, double weight, int from, int to) {}
+    private record LeaderMove(JournalRow row, double weight, int from, int to) {}
 
     private final FailureDetector detector;
     private final JournalWeights weights;
@@ -45,8 +45,8 @@ final class LeaderBalancer {
     private final ImbalanceTracker imbalance = new ImbalanceTracker(TOLERATED, WANTED, PATIENCE_SECONDS);
     private final Int2LongOpenHashMap restsUntil = new Int2LongOpenHashMap();
 
-    /** Journals that nearly fill a node, each of which has been taken off a strained one. */
-    private final Set<Integer> movedGiants = new HashSet<>();
+    /** Journals that nearly fill a node, each of which has been taken off a slow one. */
+    private final Set<Integer> movedOversized = new HashSet<>();
 
     private long second;
 
@@ -59,7 +59,7 @@ final class LeaderBalancer {
     /**
      * Called once a second.
      *
-     * @param calm if not, it only relieves strained nodes, which may be the very cause
+     * @param calm if not, it only relieves slow nodes, which may be the very cause
      */
     void plan(PendingCommit pending, List<Integer> sharers, boolean calm) {
         second++;
@@ -67,18 +67,18 @@ final class LeaderBalancer {
                 sharers,
                 slowNodes::leadShare,
                 pending.journals().stream()
-                        .map(row -> new LoadDistribution.Piece(row.home(), weights.of(row)))
+                        .map(row -> new LoadDistribution.WeightOnNode(row.preferredLeader(), weights.of(row)))
                         .toList());
-        movedGiants.removeIf(
-                id -> load.fullSharesOf(weights.of(pending.topology().journal(id))) < GIANT_SHARES / 2);
+        movedOversized.removeIf(
+                id -> load.fullSharesOf(weights.of(pending.topology().journal(id))) < OVERSIZED_SHARES / 2);
         if (!imbalance.observe(load)) {
             return;
         }
-        Predicate<Move> starts = move -> imbalance.secondsInNeed(move.from(), move.to(), load) > 0
+        Predicate<LeaderMove> starts = move -> imbalance.secondsInNeed(move.from(), move.to(), load) > 0
                 && load.margin(move.weight(), move.from(), move.to()) > MARGIN_TO_START + weights.doubt();
-        Predicate<Move> goesOn = move -> imbalance.couldUse(move.from(), move.to(), load)
+        Predicate<LeaderMove> goesOn = move -> imbalance.couldUse(move.from(), move.to(), load)
                 && load.margin(move.weight(), move.from(), move.to()) > MARGIN_TO_GO_ON;
-        Optional<Move> next = best(pending.topology(), load, calm, starts);
+        Optional<LeaderMove> next = best(pending.topology(), load, calm, starts);
         while (next.isPresent()) {
             make(next.get(), load, pending);
             next = best(pending.topology(), load, calm, goesOn);
@@ -86,15 +86,17 @@ final class LeaderBalancer {
     }
 
     /** If such a node is late too, the fault is the journal's, and to relieve it further would only pass the journal round. */
-    boolean gaveGiantTo(int node, Topology topology) {
-        return movedGiants.stream().anyMatch(id -> topology.journal(id).home() == node);
+    boolean gaveOversizedJournalTo(int node, Topology topology) {
+        return movedOversized.stream().anyMatch(id -> topology.journal(id).preferredLeader() == node);
     }
 
-    private Optional<Move> best(Topology topology, LoadDistribution load, boolean calm, Predicate<Move> worthwhile) {
+    private Optional<LeaderMove> best(
+            Topology topology, LoadDistribution load, boolean calm, Predicate<LeaderMove> worthwhile) {
         return topology.journals().stream()
                 .filter(row -> mayMove(row, calm) && !isKept(row, topology))
-                .flatMap(row -> row.replicas().stream().map(to -> new Move(row, weights.of(row), row.home(), to)))
-                .filter(move -> move.weight() >= TRIFLE || load.on(move.from()) > TOLERATED.most())
+                .flatMap(row -> row.replicas().stream()
+                        .map(to -> new LeaderMove(row, weights.of(row), row.preferredLeader(), to)))
+                .filter(move -> move.weight() >= LEAST_WEIGHT || load.on(move.from()) > TOLERATED.most())
                 .filter(worthwhile)
                 .filter(move -> topology.node(move.to()) instanceof NodeInfo node
                         && detector.isTrusted(node)
@@ -104,20 +106,21 @@ final class LeaderBalancer {
 
     private boolean mayMove(JournalRow row, boolean calm) {
         return !row.isMoving()
-                && (slowNodes.isRelieved(row.home())
-                        || (calm && row.leader() == row.home() && second >= restsUntil.get(row.id())));
+                && (slowNodes.isRelieved(row.preferredLeader())
+                        || (calm && row.leader() == row.preferredLeader() && second >= restsUntil.get(row.id())));
     }
 
     private boolean isKept(JournalRow row, Topology topology) {
-        return slowNodes.keepsHeaviest(row.home())
-                && topology.journals().stream().noneMatch(other -> other.home() == row.home() && isHeavier(other, row));
+        return slowNodes.keepsHeaviest(row.preferredLeader())
+                && topology.journals().stream()
+                        .noneMatch(other -> other.preferredLeader() == row.preferredLeader() && isHeavier(other, row));
     }
 
     private boolean isHeavier(JournalRow one, JournalRow other) {
         return weights.of(one) == weights.of(other) ? one.id() < other.id() : weights.of(one) > weights.of(other);
     }
 
-    private void make(Move move, LoadDistribution load, PendingCommit pending) {
+    private void make(LeaderMove move, LoadDistribution load, PendingCommit pending) {
         LOG.info(
                 "Node {} is to lead journal {} (weight {}): it leads {}% of its share, and node {} leads {}%",
                 move.to(),
@@ -126,11 +129,11 @@ final class LeaderBalancer {
                 load.percentOn(move.to()),
                 move.from(),
                 load.percentOn(move.from()));
-        if (slowNodes.isRelieved(move.from()) && load.fullSharesOf(move.weight()) > GIANT_SHARES) {
-            movedGiants.add(move.row().id());
+        if (slowNodes.isRelieved(move.from()) && load.fullSharesOf(move.weight()) > OVERSIZED_SHARES) {
+            movedOversized.add(move.row().id());
         }
         load.move(move.weight(), move.from(), move.to());
         restsUntil.put(move.row().id(), second + REST_SECONDS);
-        pending.put(move.row().withHome(move.to()));
+        pending.put(move.row().withPreferredLeader(move.to()));
     }
 }

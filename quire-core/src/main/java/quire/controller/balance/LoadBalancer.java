@@ -34,7 +34,7 @@ public final class LoadBalancer implements BalancingPolicy {
     @Override
     public void measure(Topology topology) {
         weights.sample(topology.journals());
-        slowNodes.review(topology, node -> leaders.gaveGiantTo(node, topology));
+        slowNodes.review(topology, node -> leaders.gaveOversizedJournalTo(node, topology));
     }
 
     @Override

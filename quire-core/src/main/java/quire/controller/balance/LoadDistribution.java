@@ -13,30 +13,30 @@ final class LoadDistribution {
     private final double fullShare;
 
     /** Something that can't be split. */
-    record Piece(int node, double weight) {}
+    record WeightOnNode(int node, double weight) {}
 
     /**
      * @param nodes those that should share the weight
      * @param capacity the part of a full share that each should carry
      */
-    LoadDistribution(List<Integer> nodes, IntToDoubleFunction capacity, List<Piece> pieces) {
+    LoadDistribution(List<Integer> nodes, IntToDoubleFunction capacity, List<WeightOnNode> items) {
         this.nodes = nodes;
         this.capacity = capacity;
-        pieces.forEach(piece -> carried.addTo(piece.node(), piece.weight()));
+        items.forEach(item -> carried.addTo(item.node(), item.weight()));
         this.fullShare =
-                fullShare(nodes.stream().mapToDouble(capacity::applyAsDouble).sum(), pieces);
+                fullShare(nodes.stream().mapToDouble(capacity::applyAsDouble).sum(), items);
     }
 
-    /** A piece that is more than a share fills a node by itself, and the other nodes share what is left. */
-    private static double fullShare(double shares, List<Piece> pieces) {
-        double weightLeft = pieces.stream().mapToDouble(Piece::weight).sum();
+    /** An item that is more than a share fills a node by itself, and the other nodes share what is left. */
+    private static double fullShare(double shares, List<WeightOnNode> items) {
+        double weightLeft = items.stream().mapToDouble(WeightOnNode::weight).sum();
         double sharesLeft = shares;
-        int piecesLeft = pieces.size();
-        for (double weight : pieces.stream()
-                .map(Piece::weight)
+        int itemsLeft = items.size();
+        for (double weight : items.stream()
+                .map(WeightOnNode::weight)
                 .sorted(Comparator.reverseOrder())
                 .toList()) {
-            if (sharesLeft < 2 || piecesLeft-- <= 1 || weight <= weightLeft / sharesLeft) {
+            if (sharesLeft < 2 || itemsLeft-- <= 1 || weight <= weightLeft / sharesLeft) {
                 break;
             }
             weightLeft -= weight;

@@ -8,9 +8,9 @@ final class RelativeLatency {
     private static final double NEGLIGIBLE_MICROS = 8_000;
 
     private static final double LATE = 1.75;
-    private static final double PROMPT = 1.25;
+    private static final double ON_TIME = 1.25;
 
-    /** No second counts for more, so that one pause doesn't pass for lasting strain. */
+    /** No second counts for more, so that one pause doesn't pass for lasting slowness. */
     private static final double LATEST = 4;
 
     private static final double SMOOTHING = 0.15;
@@ -38,8 +38,8 @@ final class RelativeLatency {
         return ratio > LATE;
     }
 
-    boolean isPrompt() {
-        return ratio < PROMPT;
+    boolean isOnTime() {
+        return ratio < ON_TIME;
     }
 
     void forget() {

@@ -46,7 +46,7 @@ final class ReplicaBalancer {
     private static final double HANDOVER_COST = 0.5;
 
     /** How many times better a swap is if it also gives a journal its third copy back. */
-    private static final double MENDING_WORTH = 10;
+    private static final double REPAIR_WORTH = 10;
 
     private static final int LIGHT_CANDIDATES = 4;
 
@@ -76,11 +76,11 @@ final class ReplicaBalancer {
     /**
      * Called once a second while there is traffic, and begins one swap at most.
      *
-     * @param calm if not, it only relieves strained and swamped nodes
+     * @param calm if not, it only relieves slow and lagging nodes
      */
     void plan(PendingCommit pending, List<Integer> sharers, boolean calm) {
         Topology topology = pending.topology();
-        LoadDistribution load = new LoadDistribution(sharers, slowNodes::holdShare, pieces(topology));
+        LoadDistribution load = new LoadDistribution(sharers, slowNodes::holdShare, replicaWeights(topology));
         Set<Integer> moving = nodesInMoves(topology);
         laggingNodes.observe(topology);
         if (!imbalance.observe(load)) {
@@ -96,7 +96,7 @@ final class ReplicaBalancer {
         List<Swap> swaps = new ArrayList<>();
         for (NodeInfo from : pending.nodes()) {
             boolean inTurn = !throttled && free.contains(from) && (calm || slowNodes.holdShare(from.id()) < 1);
-            if (inTurn || isSwamped(from.id(), load, topology)) {
+            if (inTurn || isOverloadedAndLagging(from.id(), load, topology)) {
                 free.stream()
                         .filter(to -> !laggingNodes.contains(to.id())
                                 && imbalance.secondsInNeed(from.id(), to.id(), load) > 0
@@ -111,11 +111,11 @@ final class ReplicaBalancer {
         return LEAST_MARGIN + weights.doubt() / 2;
     }
 
-    private List<LoadDistribution.Piece> pieces(Topology topology) {
+    private List<LoadDistribution.WeightOnNode> replicaWeights(Topology topology) {
         return topology.journals().stream()
                 .flatMap(row -> row.replicas().stream()
                         .filter(node -> node != row.leaving())
-                        .map(node -> new LoadDistribution.Piece(node, weights.of(row))))
+                        .map(node -> new LoadDistribution.WeightOnNode(node, weights.of(row))))
                 .toList();
     }
 
@@ -131,7 +131,7 @@ final class ReplicaBalancer {
     }
 
     /** Its journals are a copy short, so it waits for nothing but its own last swap. */
-    private boolean isSwamped(int node, LoadDistribution load, Topology topology) {
+    private boolean isOverloadedAndLagging(int node, LoadDistribution load, Topology topology) {
         return laggingNodes.contains(node)
                 && load.on(node) > WANTED.most()
                 && topology.journals().stream().noneMatch(row -> row.leaving() == node);
@@ -154,7 +154,7 @@ final class ReplicaBalancer {
     private boolean isMovable(JournalRow row, int node, Topology topology) {
         List<Integer> inSync = topology.inSyncNodes(row);
         return inSync.contains(node)
-                ? inSync.size() == JournalRow.COPIES && row.leader() == row.home()
+                ? inSync.size() == JournalRow.COPIES && row.leader() == row.preferredLeader()
                 : inSync.size() == JournalRow.COPIES - 1 && laggingNodes.contains(node);
     }
 
@@ -179,10 +179,10 @@ final class ReplicaBalancer {
                         && load.margin(weight, from.id(), to.id()) > leastMargin()
                         && bytes <= affordableBytes
                         && ReplicaPlacer.mayMove(heavy, from, to, topology)) {
-                    double cost = 1 + bytes / DEAR_BYTES + (light.home() == to.id() ? HANDOVER_COST : 0);
+                    double cost = 1 + bytes / DEAR_BYTES + (light.preferredLeader() == to.id() ? HANDOVER_COST : 0);
                     double worth = load.gain(weight, from.id(), to.id())
                             / cost
-                            * (heavy.memberOn(from.id()) == null ? MENDING_WORTH : 1);
+                            * (heavy.memberOn(from.id()) == null ? REPAIR_WORTH : 1);
                     swaps.add(new Swap(heavy, light, from.id(), to.id(), worth));
                 }
             }

@@ -23,7 +23,7 @@ import quire.protocol.NodeReport.Delay;
  * median, which finds a hot journal that gets less than it wants, and so looks lighter than it is. But that may be a
  * follower's fault, so it earns only the first step.
  *
- * <p>Relief comes in steps while the lateness lasts. It is taken back far more slowly, since a node that has been
+ * <p>Relief comes in steps while it stays late. It is taken back far more slowly, since a node that has been
  * relieved always looks well.
  */
 final class SlowNodeDetector {
@@ -56,23 +56,23 @@ final class SlowNodeDetector {
     private static final int FIRST_RECOVERY_SECONDS = 600;
     private static final int LONGEST_RECOVERY_SECONDS = 6 * 3600;
 
-    private static final class History {
+    private static final class NodeLatencies {
         final int node;
         final RelativeLatency asFollower = new RelativeLatency();
         final RelativeLatency asLeader = new RelativeLatency();
         int step;
-        int promptSeconds;
+        int onTimeSeconds;
         int recoverySeconds = FIRST_RECOVERY_SECONDS;
         boolean lastStepWasBack;
 
-        History(int node, int step) {
+        NodeLatencies(int node, int step) {
             this.node = node;
             this.step = step;
         }
     }
 
     private final FailureDetector detector;
-    private final Map<Integer, History> histories = new TreeMap<>();
+    private final Map<Integer, NodeLatencies> latenciesByNode = new TreeMap<>();
     private final Map<Integer, Delay> delays = new HashMap<>();
     private final Map<Integer, Commits> commits = new HashMap<>();
 
@@ -81,7 +81,8 @@ final class SlowNodeDetector {
     }
 
     void report(int node, NodeReport report) {
-        histories.computeIfAbsent(node, _ -> new History(node, Math.clamp(report.relief(), 0, STEPS.size() - 1)));
+        latenciesByNode.computeIfAbsent(
+                node, _ -> new NodeLatencies(node, Math.clamp(report.relief(), 0, STEPS.size() - 1)));
         report.delays().forEach(delay -> delays.merge(delay.node(), delay, Delay::plus));
         commits.merge(node, report.commits(), Commits::plus);
     }
@@ -92,7 +93,7 @@ final class SlowNodeDetector {
      * @param overloaded the nodes that lead a journal which is known to be too much for others too
      */
     void review(Topology topology, IntPredicate overloaded) {
-        histories.keySet().retainAll(topology.nodes().keySet());
+        latenciesByNode.keySet().retainAll(topology.nodes().keySet());
         delays.values().removeIf(delay -> delay.entries() < LEAST_SAMPLES);
         commits.values().removeIf(some -> some.batches() < LEAST_SAMPLES);
         double[] means = commits.values().stream()
@@ -100,19 +101,19 @@ final class SlowNodeDetector {
                 .sorted()
                 .toArray();
         // A late follower delays its leaders' commits too, so they are judged only once it has been seen to.
-        boolean followersFirst = histories.values().stream()
-                .anyMatch(history -> history.asFollower.isLate() && mayStep(history, overloaded));
-        for (History history : histories.values()) {
-            if (isExcused(history.node, topology)) {
-                history.asFollower.forget();
-                history.asLeader.forget();
+        boolean followersFirst = latenciesByNode.values().stream()
+                .anyMatch(latencies -> latencies.asFollower.isLate() && mayStep(latencies, overloaded));
+        for (NodeLatencies latencies : latenciesByNode.values()) {
+            if (isExcused(latencies.node, topology)) {
+                latencies.asFollower.forget();
+                latencies.asLeader.forget();
                 continue;
             }
-            if (delays.get(history.node) instanceof Delay delay) {
-                judgeAsFollower(history, delay, overloaded);
+            if (delays.get(latencies.node) instanceof Delay delay) {
+                judgeAsFollower(latencies, delay, overloaded);
             }
-            if (!followersFirst && commits.get(history.node) instanceof Commits own) {
-                judgeAsLeader(history, own.meanMicros(), means[means.length / 2]);
+            if (!followersFirst && commits.get(latencies.node) instanceof Commits own) {
+                judgeAsLeader(latencies, own.meanMicros(), means[means.length / 2]);
             }
         }
         delays.clear();
@@ -125,67 +126,68 @@ final class SlowNodeDetector {
                 || topology.journals().stream().anyMatch(row -> hasPassingWork(id, row));
     }
 
-    /** Standing in for another node, or copying a journal. */
+    /** Leading for an absent node, or copying a journal. */
     private static boolean hasPassingWork(int id, JournalRow row) {
-        return (row.leader() == id && row.home() != id) || (row.isMoving() && row.newcomer() == id);
+        return (row.leader() == id && row.preferredLeader() != id) || (row.isMoving() && row.newcomer() == id);
     }
 
-    private void judgeAsFollower(History history, Delay delay, IntPredicate overloaded) {
-        boolean lasting = history.asFollower.observe(
+    private void judgeAsFollower(NodeLatencies latencies, Delay delay, IntPredicate overloaded) {
+        boolean lasting = latencies.asFollower.observe(
                 (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries());
-        if (lasting && mayStep(history, overloaded)) {
-            step(history, 1, "keeps acknowledging late as a follower, " + history.asFollower);
-        } else if (history.asFollower.isLate()) {
-            history.promptSeconds = 0;
-        } else if (history.step > 0
-                && history.asFollower.isPrompt()
-                && ++history.promptSeconds >= history.recoverySeconds) {
-            step(history, -1, "has been prompt for " + history.recoverySeconds + " s");
+        if (lasting && mayStep(latencies, overloaded)) {
+            step(latencies, 1, "keeps acknowledging late as a follower, " + latencies.asFollower);
+        } else if (latencies.asFollower.isLate()) {
+            latencies.onTimeSeconds = 0;
+        } else if (latencies.step > 0
+                && latencies.asFollower.isOnTime()
+                && ++latencies.onTimeSeconds >= latencies.recoverySeconds) {
+            step(latencies, -1, "has kept up for " + latencies.recoverySeconds + " s");
         }
     }
 
-    private void judgeAsLeader(History history, double micros, double medianMicros) {
+    private void judgeAsLeader(NodeLatencies latencies, double micros, double medianMicros) {
         if (medianMicros > SATURATED_MICROS) {
-            history.asLeader.forget();
-        } else if (history.asLeader.observe(micros, medianMicros)) {
-            if (history.step == 1) {
-                history.promptSeconds = 0;
-            } else if (history.step == 0 && mayRelieveAnother(MOST_RELIEVED_AS_LEADERS)) {
-                step(history, 1, "keeps committing late as a leader, " + history.asLeader);
+            latencies.asLeader.forget();
+        } else if (latencies.asLeader.observe(micros, medianMicros)) {
+            if (latencies.step == 1) {
+                latencies.onTimeSeconds = 0;
+            } else if (latencies.step == 0 && mayRelieveAnother(MOST_RELIEVED_AS_LEADERS)) {
+                step(latencies, 1, "keeps committing late as a leader, " + latencies.asLeader);
             }
         }
     }
 
-    private boolean mayStep(History history, IntPredicate overloaded) {
-        return history.step == 0
+    private boolean mayStep(NodeLatencies latencies, IntPredicate overloaded) {
+        return latencies.step == 0
                 ? mayRelieveAnother(MOST_RELIEVED)
-                : history.step < STEPS.size() - 1 && !overloaded.test(history.node);
+                : latencies.step < STEPS.size() - 1 && !overloaded.test(latencies.node);
     }
 
     private boolean mayRelieveAnother(double part) {
-        long relieved =
-                histories.values().stream().filter(other -> other.step > 0).count();
-        return relieved < Math.max(1, (int) (part * histories.size()));
+        long relieved = latenciesByNode.values().stream()
+                .filter(other -> other.step > 0)
+                .count();
+        return relieved < Math.max(1, (int) (part * latenciesByNode.size()));
     }
 
-    private static void step(History history, int by, String reason) {
-        if (by > 0 && history.lastStepWasBack) {
-            history.recoverySeconds = Math.min(4 * history.recoverySeconds, LONGEST_RECOVERY_SECONDS);
+    private static void step(NodeLatencies latencies, int by, String reason) {
+        if (by > 0 && latencies.lastStepWasBack) {
+            latencies.recoverySeconds = Math.min(4 * latencies.recoverySeconds, LONGEST_RECOVERY_SECONDS);
         }
-        history.step += by;
-        history.lastStepWasBack = by < 0;
-        history.promptSeconds = 0;
+        latencies.step += by;
+        latencies.lastStepWasBack = by < 0;
+        latencies.onTimeSeconds = 0;
         LOG.info(
                 "Node {} {}. Its share is now {}% of leadership and {}% of replicas' load",
-                history.node,
+                latencies.node,
                 reason,
-                Math.round(100 * STEPS.get(history.step).leads()),
-                Math.round(100 * STEPS.get(history.step).holds()));
+                Math.round(100 * STEPS.get(latencies.step).leads()),
+                Math.round(100 * STEPS.get(latencies.step).holds()));
     }
 
     /** For the node to remember. */
     int relief(int node) {
-        return histories.get(node) instanceof History history ? history.step : Ping.RELIEF_UNKNOWN;
+        return latenciesByNode.get(node) instanceof NodeLatencies latencies ? latencies.step : Ping.RELIEF_UNKNOWN;
     }
 
     boolean isRelieved(int node) {

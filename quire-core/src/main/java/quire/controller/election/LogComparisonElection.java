@@ -31,14 +31,14 @@ final class LogComparisonElection {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparisonElection.class);
     private static final int ROLL_CALL_SECONDS = 3;
 
-    private record Answer(Member from, ReportLog log) {}
+    private record ReportedLog(Member from, ReportLog log) {}
 
-    private static final Comparator<Answer> BY_LENGTH = Comparator.comparingInt(
-                    (Answer answer) -> answer.log().lastEpoch())
+    private static final Comparator<ReportedLog> BY_LENGTH = Comparator.comparingInt(
+                    (ReportedLog answer) -> answer.log().lastEpoch())
             .thenComparingLong(answer -> answer.log().end());
 
     private final FailureDetector detector;
-    private final Map<Integer, Map<Integer, Answer>> answersByJournal = new HashMap<>();
+    private final Map<Integer, Map<Integer, ReportedLog>> answersByJournal = new HashMap<>();
 
     LogComparisonElection(FailureDetector detector) {
         this.detector = detector;
@@ -47,16 +47,16 @@ final class LogComparisonElection {
     void record(Member from, ReportLog report) {
         answersByJournal
                 .computeIfAbsent(report.journal(), _ -> new TreeMap<>())
-                .put(from.node(), new Answer(from, report));
+                .put(from.node(), new ReportedLog(from, report));
     }
 
     /** The row's next state, or nothing while it must wait. */
     Optional<JournalRow> elect(JournalRow row, Topology topology) {
-        List<Answer> answers = answers(row, topology);
+        List<ReportedLog> answers = answers(row, topology);
         if (row.isUnverified()) {
             return electUnverified(row, answers, topology);
         }
-        List<Answer> fromMembers = answers.stream()
+        List<ReportedLog> fromMembers = answers.stream()
                 .filter(answer -> row.memberOn(answer.from().node()) != null)
                 .toList();
         long intact = fromMembers.stream()
@@ -65,29 +65,29 @@ final class LogComparisonElection {
         // A disk known to have lost something is the one bad disk, so it is no witness. But once nobody is left to
         // hear from, waiting gains nothing, and what it does hold is still a true prefix of some leader's log.
         boolean allMembers = fromMembers.size() == row.inSync().size();
-        boolean vouchedFor = intact >= JournalRow.MIN_COPIES;
-        if (!vouchedFor && !(intact > 0 && allMembers && !mayYetHearMore(row, answers, topology))) {
+        boolean corroborated = intact >= JournalRow.MIN_COPIES;
+        if (!corroborated && !(intact > 0 && allMembers && !mayYetHearMore(row, answers, topology))) {
             return Optional.empty();
         }
-        Answer longest = Collections.max(
+        ReportedLog longest = Collections.max(
                 fromMembers,
                 BY_LENGTH
                         .thenComparing(answer -> row.hasDiskOf(answer.from()))
                         .thenComparing(
                                 answer -> answer.from().node() == row.replicas().getFirst()));
-        for (Answer witness : answers) {
+        for (ReportedLog witness : answers) {
             if (witness.log().committedEnd() > longest.log().end()) {
-                return allMembers ? Optional.of(discredit(row, witness, longest)) : Optional.empty();
+                return allMembers ? Optional.of(distrustDisks(row, witness, longest)) : Optional.empty();
             }
         }
-        if (!vouchedFor) {
+        if (!corroborated) {
             LOG.warn(
-                    "Journal {} goes on from node {}'s log, and no second disk can vouch for it. Nothing is lost unless"
+                    "Journal {} goes on from node {}'s log, and no second disk can confirm it. Nothing is lost unless"
                             + " that node's disk is an old copy.",
                     row.id(),
                     longest.from().node());
         }
-        return Optional.of(crown(longest, row));
+        return Optional.of(makeLeader(longest, row));
     }
 
     /**
@@ -95,7 +95,7 @@ final class LogComparisonElection {
      * answered. Two logs alone prove nothing, since both may be on nodes that the journal has left. A single log will do if
      * it was in sync when last heard of, and no node is left to hear from.
      */
-    private Optional<JournalRow> electUnverified(JournalRow row, List<Answer> answers, Topology topology) {
+    private Optional<JournalRow> electUnverified(JournalRow row, List<ReportedLog> answers, Topology topology) {
         List<NodeInfo> absent = topology.nodes().values().stream()
                 .filter(node -> !node.isRunning())
                 .toList();
@@ -105,18 +105,20 @@ final class LogComparisonElection {
         if (isEarly || mayYetHearMore(row, answers, topology) || absent.stream().anyMatch(detector::mayBeStarting)) {
             return Optional.empty();
         }
-        List<Answer> logs =
+        List<ReportedLog> logs =
                 answers.stream().filter(answer -> answer.log().end() > 0).toList();
         int silent = row.replicas().size() - answers.size();
         boolean enough = (logs.size() >= JournalRow.MIN_COPIES && silent < JournalRow.MIN_COPIES)
                 || (absent.isEmpty() && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
-        return enough ? Optional.of(crown(Collections.max(logs, BY_LENGTH), settled(row, answers))) : Optional.empty();
+        return enough
+                ? Optional.of(makeLeader(Collections.max(logs, BY_LENGTH), settled(row, answers)))
+                : Optional.empty();
     }
 
-    /** Gives an unverified journal to the nodes with the longest logs. Only those that hold one can vouch for anything. */
-    private static JournalRow settled(JournalRow row, List<Answer> answers) {
+    /** Gives an unverified journal to the nodes with the longest logs. Only those that hold one count as evidence. */
+    private static JournalRow settled(JournalRow row, List<ReportedLog> answers) {
         List<Member> members = new ArrayList<>();
-        for (Answer answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
+        for (ReportedLog answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
             members.add(
                     answer.log().end() > 0
                             ? answer.from().withoutIncarnation()
@@ -134,14 +136,14 @@ final class LogComparisonElection {
                 .withInSync(members.stream().limit(JournalRow.COPIES).toList());
     }
 
-    private boolean mayYetHearMore(JournalRow row, List<Answer> answers, Topology topology) {
+    private boolean mayYetHearMore(JournalRow row, List<ReportedLog> answers, Topology topology) {
         return row.replicas().stream()
                 .filter(id -> answers.stream().noneMatch(answer -> answer.from().node() == id))
                 .anyMatch(id -> topology.node(id) instanceof NodeInfo node && detector.mayBeStarting(node));
     }
 
     /** It goes into the row, so that the journal says why it waits, and still waits when the witness has gone. */
-    private static JournalRow discredit(JournalRow row, Answer witness, Answer longest) {
+    private static JournalRow distrustDisks(JournalRow row, ReportedLog witness, ReportedLog longest) {
         LOG.error(
                 "Journal {} has lost acknowledged messages: node {} has committed {} entries, but the in-sync replicas"
                         + " hold only {}. It takes no writes until you run `quire journal accept-loss {}`. If a node was"
@@ -171,14 +173,14 @@ final class LogComparisonElection {
     }
 
     Optional<JournalRow> electAcceptingLoss(JournalRow row, Topology topology) {
-        List<Answer> answers = answers(row, topology);
+        List<ReportedLog> answers = answers(row, topology);
         return answers.stream()
                 .max(BY_LENGTH)
-                .map(longest -> crown(longest, row.isUnverified() ? settled(row, answers) : row)
+                .map(longest -> makeLeader(longest, row.isUnverified() ? settled(row, answers) : row)
                         .withLossAccepted());
     }
 
-    private List<Answer> answers(JournalRow row, Topology topology) {
+    private List<ReportedLog> answers(JournalRow row, Topology topology) {
         return answersByJournal.getOrDefault(row.id(), Map.of()).values().stream()
                 .filter(answer -> answer.log().epoch() == row.epoch()
                         && topology.isRunning(answer.from())
@@ -187,7 +189,7 @@ final class LogComparisonElection {
     }
 
     /** The other members keep their old incarnations, so nothing commits until one of them has caught up and rejoined. */
-    private JournalRow crown(Answer winner, JournalRow row) {
+    private JournalRow makeLeader(ReportedLog winner, JournalRow row) {
         answersByJournal.remove(row.id());
         List<Member> members = new ArrayList<>(List.of(winner.from()));
         row.inSync().stream()

@@ -20,10 +20,10 @@ public final class DuplicateIdDetector {
     private static final Logger LOG = LoggerFactory.getLogger(DuplicateIdDetector.class);
     private static final int REMEMBERED_TICKS = 600 * Ticks.PER_SECOND;
 
-    private record Claim(int node, Address address) {}
+    private record RefusedProcess(int node, Address address) {}
 
     private final Network network;
-    private final Map<Claim, Long> refusalTicks = new HashMap<>();
+    private final Map<RefusedProcess, Long> refusalTicks = new HashMap<>();
     private long tick;
 
     public DuplicateIdDetector(Network network) {
@@ -47,7 +47,7 @@ public final class DuplicateIdDetector {
         if (!topology.isRunning(holder) || !(topology.node(holder.node()) instanceof NodeInfo known)) {
             return;
         }
-        if (refusalTicks.put(new Claim(known.id(), answer.address()), tick) == null) {
+        if (refusalTicks.put(new RefusedProcess(known.id(), answer.address()), tick) == null) {
             LOG.warn(
                     "Refusing the process at {}: node {} is already running at {}",
                     answer.address(),
@@ -61,6 +61,6 @@ public final class DuplicateIdDetector {
 
     /** A service manager may keep starting such a process, which must not slip in while the real node restarts. */
     boolean wasRefused(int node, Address address) {
-        return refusalTicks.containsKey(new Claim(node, address));
+        return refusalTicks.containsKey(new RefusedProcess(node, address));
     }
 }

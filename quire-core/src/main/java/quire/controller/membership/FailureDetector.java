@@ -19,14 +19,14 @@ public final class FailureDetector {
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
 
-    private static final class Watch {
+    private static final class HeartbeatState {
         final Member member;
         long heardTick;
         boolean answered;
         boolean refused;
         boolean stopping;
 
-        Watch(Member member, long tick) {
+        HeartbeatState(Member member, long tick) {
             this.member = member;
             this.heardTick = tick;
         }
@@ -34,7 +34,7 @@ public final class FailureDetector {
 
     private final int silenceTicks;
     private final long graceTicks;
-    private final Map<Integer, Watch> watches = new HashMap<>();
+    private final Map<Integer, HeartbeatState> watches = new HashMap<>();
 
     /** They outlast a node's restarts, so that one which keeps failing waits longer each time before it leads again. */
     private final Penalties<Integer> probations = new Penalties<>(FIRST_PROBATION_TICKS, MAX_PROBATION_TICKS);
@@ -52,7 +52,7 @@ public final class FailureDetector {
     }
 
     public void answered(NodeInfo node, boolean stopping) {
-        Watch watch = watch(node);
+        HeartbeatState watch = watch(node);
         watch.heardTick = tick;
         watch.answered = true;
         watch.refused = false;
@@ -87,7 +87,7 @@ public final class FailureDetector {
     }
 
     private Liveness judge(NodeInfo node, int patience) {
-        Watch watch = watch(node);
+        HeartbeatState watch = watch(node);
         if (watch.refused || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
             return Liveness.FENCED;
         }
@@ -142,10 +142,10 @@ public final class FailureDetector {
         return tick - watch(node).heardTick;
     }
 
-    private Watch watch(NodeInfo node) {
-        Watch watch = watches.get(node.id());
+    private HeartbeatState watch(NodeInfo node) {
+        HeartbeatState watch = watches.get(node.id());
         if (watch == null || !watch.member.equals(node.member())) {
-            watch = new Watch(node.member(), tick);
+            watch = new HeartbeatState(node.member(), tick);
             watches.put(node.id(), watch);
         }
         return watch;

@@ -11,12 +11,12 @@ import quire.protocol.NodeReport.Commits;
  * How many journals a node can start to lead in one second without its clients feeling it.
  *
  * <p>None while it is catching up: copying takes all that its links and its cold code can spare, and leading as well
- * would slow every journal that it holds. Then a few, for as long as it commits about as promptly as its peers. Neither
+ * would slow every journal that it holds. Then a few, for as long as it commits about as quickly as its peers. Neither
  * wait is endless, since other nodes carry its share meanwhile.
  */
 final class HandoverThrottle {
     static final int CATCH_UP_PATIENCE_SECONDS = 60;
-    static final int LATENESS_PATIENCE_SECONDS = 5;
+    static final int LATE_PATIENCE_SECONDS = 5;
     private static final int PER_SECOND = 2;
     private static final double LATE = 1.5;
 
@@ -34,13 +34,13 @@ final class HandoverThrottle {
     }
 
     /** Called once a second, with the nodes that have journals to come. Returns how many each may take now. */
-    Int2IntOpenHashMap admit(Set<Integer> homes, Topology topology) {
-        secondsBehind.keySet().retainAll(homes);
-        secondsLate.keySet().retainAll(homes);
+    Int2IntOpenHashMap admit(Set<Integer> nodes, Topology topology) {
+        secondsBehind.keySet().retainAll(nodes);
+        secondsLate.keySet().retainAll(nodes);
         commits.values().removeIf(some -> some.batches() < LEAST_SAMPLES);
         Int2IntOpenHashMap admitted = new Int2IntOpenHashMap();
-        for (int home : homes) {
-            admitted.put(home, admit(home, topology));
+        for (int node : nodes) {
+            admitted.put(node, admit(node, topology));
         }
         commits.clear();
         return admitted;
@@ -55,7 +55,7 @@ final class HandoverThrottle {
             // A process's first clients run code that nothing has run before.
             return topology.journals().stream().anyMatch(row -> row.leader() == node) ? PER_SECOND : 1;
         }
-        return (secondsLate.addTo(node, 1) + 1) % LATENESS_PATIENCE_SECONDS == 0 ? 1 : 0;
+        return (secondsLate.addTo(node, 1) + 1) % LATE_PATIENCE_SECONDS == 0 ? 1 : 0;
     }
 
     private boolean isLate(int node) {

@@ -17,13 +17,13 @@ import quire.protocol.ControlMessage.Yield;
 import quire.protocol.NodeReport;
 
 /**
- * Hands each journal's leadership to its {@linkplain JournalRow#home home} whenever that node can take it. So a node
- * that restarts gets back just the journals that it led, and no other journal is touched.
+ * Hands each journal to its {@linkplain JournalRow#preferredLeader preferred leader} whenever that node can take it. So a
+ * node that restarts gets back just the journals that it led, and no other journal is touched.
  */
 final class PreferredLeaderRestorer {
     private static final Logger LOG = LoggerFactory.getLogger(PreferredLeaderRestorer.class);
 
-    /** A journal whose home can't lead it for this long settles where it is. */
+    /** A journal whose preferred leader can't lead it for this long settles where it is. */
     private static final int PATIENCE_SECONDS = 300;
 
     /** After a failure, clients send what they have saved up, and measured loads mislead. */
@@ -31,7 +31,7 @@ final class PreferredLeaderRestorer {
 
     private final FailureDetector detector;
     private final ToDoubleFunction<JournalRow> weights;
-    private final Int2IntOpenHashMap secondsAway = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap secondsWaited = new Int2IntOpenHashMap();
     private final HandoverThrottle throttle = new HandoverThrottle();
     private int calmSeconds = AFTERMATH_SECONDS;
 
@@ -44,7 +44,7 @@ final class PreferredLeaderRestorer {
         throttle.report(node, report.commits());
     }
 
-    /** Whether no journal has lately been driven from its home. Until then, what looks uneven will mend by itself. */
+    /** Whether no journal has lately been kept from its preferred leader. Until then, an imbalance may pass by itself. */
     boolean isCalm() {
         return calmSeconds >= AFTERMATH_SECONDS;
     }
@@ -53,18 +53,18 @@ final class PreferredLeaderRestorer {
     void review(PendingCommit pending) {
         calmSeconds = Math.min(calmSeconds + 1, AFTERMATH_SECONDS);
         for (JournalRow row : pending.journals()) {
-            if (!row.isAway() || canGoHome(row, pending.topology())) {
-                secondsAway.remove(row.id());
-            } else if (secondsAway.addTo(row.id(), 1) < PATIENCE_SECONDS) {
+            if (!row.awaitsPreferredLeader() || canRestore(row, pending.topology())) {
+                secondsWaited.remove(row.id());
+            } else if (secondsWaited.addTo(row.id(), 1) < PATIENCE_SECONDS) {
                 calmSeconds = 0;
             } else if (row.hasLeader() && row.leaving() == JournalRow.NOBODY) {
                 LOG.info(
                         "Journal {} stays with node {}: node {} has been unable to lead it for {} s",
                         row.id(),
                         row.leader(),
-                        row.home(),
+                        row.preferredLeader(),
                         PATIENCE_SECONDS);
-                pending.put(row.withHome(row.leader()));
+                pending.put(row.withPreferredLeader(row.leader()));
             }
         }
     }
@@ -72,23 +72,23 @@ final class PreferredLeaderRestorer {
     /** A second's handovers. The lightest go first, to warm up a new process before the heavy ones reach it. */
     List<Yield> handovers(Topology topology) {
         List<JournalRow> ready = topology.journals().stream()
-                .filter(row -> row.hasLeader() && row.isAway() && canGoHome(row, topology))
+                .filter(row -> row.hasLeader() && row.awaitsPreferredLeader() && canRestore(row, topology))
                 .sorted(Comparator.comparingDouble(weights))
                 .toList();
         Int2IntOpenHashMap room =
-                throttle.admit(ready.stream().map(JournalRow::home).collect(Collectors.toSet()), topology);
+                throttle.admit(ready.stream().map(JournalRow::preferredLeader).collect(Collectors.toSet()), topology);
         List<Yield> yields = new ArrayList<>();
         for (JournalRow row : ready) {
-            if (room.addTo(row.home(), -1) > 0) {
-                yields.add(new Yield(row.id(), row.epoch(), row.home()));
+            if (room.addTo(row.preferredLeader(), -1) > 0) {
+                yields.add(new Yield(row.id(), row.epoch(), row.preferredLeader()));
             }
         }
         return yields;
     }
 
-    private boolean canGoHome(JournalRow row, Topology topology) {
-        return topology.node(row.home()) instanceof NodeInfo home
-                && detector.isTrusted(home)
-                && row.inSync().contains(home.member());
+    private boolean canRestore(JournalRow row, Topology topology) {
+        return topology.node(row.preferredLeader()) instanceof NodeInfo preferred
+                && detector.isTrusted(preferred)
+                && row.inSync().contains(preferred.member());
     }
 }

@@ -16,7 +16,7 @@ import quire.model.Topology;
  * Journals that were made together tend to be hot together, so their order is the one thing not to go by.
  */
 final class ReplicaCountBalancer {
-    record Move(JournalRow row, NodeInfo source) {}
+    record ReplicaMove(JournalRow row, NodeInfo source) {}
 
     private final Topology topology;
     private final ReplicaPlacer placer;
@@ -37,11 +37,11 @@ final class ReplicaCountBalancer {
     }
 
     /** The caller is to begin the move. */
-    Optional<Move> takeFor(NodeInfo target) {
-        Optional<Move> best = topology.journals().stream()
+    Optional<ReplicaMove> takeFor(NodeInfo target) {
+        Optional<ReplicaMove> best = topology.journals().stream()
                 .flatMap(row -> movesOf(row, target))
-                .min(Comparator.comparingLong(
-                                (Move move) -> ReplicaPlacer.bunching(move.row(), move.source(), target, topology))
+                .min(Comparator.comparingLong((ReplicaMove move) ->
+                                ReplicaPlacer.bunching(move.row(), move.source(), target, topology))
                         .thenComparingInt(
                                 move -> -placer.replicasOn(move.source().id()))
                         .thenComparingDouble(move -> drawbacks(move, target))
@@ -54,7 +54,7 @@ final class ReplicaCountBalancer {
         return best;
     }
 
-    private Stream<Move> movesOf(JournalRow row, NodeInfo target) {
+    private Stream<ReplicaMove> movesOf(JournalRow row, NodeInfo target) {
         return row.replicas().stream()
                 .filter(source -> placer.replicasOn(source) >= placer.replicasOn(target.id()) + 2)
                 .filter(_ -> !row.isMoving()
@@ -62,16 +62,16 @@ final class ReplicaCountBalancer {
                         && topology.inSyncNodes(row).size() == JournalRow.COPIES)
                 .map(topology::node)
                 .filter(source -> ReplicaPlacer.mayMove(row, source, target, topology))
-                .map(source -> new Move(row, source));
+                .map(source -> new ReplicaMove(row, source));
     }
 
     /** Unevenness of load, partners that the target has already, and a handover if the source leads. */
-    private double drawbacks(Move move, NodeInfo target) {
+    private double drawbacks(ReplicaMove move, NodeInfo target) {
         int source = move.source().id();
         double extra = weights.applyAsDouble(move.row()) - 1;
         List<Integer> staying = move.row().replicasBut(source);
         return extra * (surplus.get(target.id()) - surplus.get(source) + extra)
                 + placer.overlap(target.id(), staying)
-                + (source == move.row().home() ? 1 : 0);
+                + (source == move.row().preferredLeader() ? 1 : 0);
     }
 }

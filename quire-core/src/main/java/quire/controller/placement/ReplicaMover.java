@@ -33,7 +33,7 @@ final class ReplicaMover {
 
     private final FailureDetector detector;
     private final ToDoubleFunction<JournalRow> weights;
-    private final Map<Integer, List<Integer>> holedByNode = new HashMap<>();
+    private final Map<Integer, List<Integer>> damagedByNode = new HashMap<>();
 
     ReplicaMover(FailureDetector detector, ToDoubleFunction<JournalRow> weights) {
         this.detector = detector;
@@ -41,7 +41,7 @@ final class ReplicaMover {
     }
 
     void report(int node, NodeReport report) {
-        holedByNode.put(node, report.holed());
+        damagedByNode.put(node, report.holed());
     }
 
     /** Returns the leaders that must step aside before their replicas can go. */
@@ -93,19 +93,19 @@ final class ReplicaMover {
                 row.inSync().stream().filter(member -> member.node() != node).toList();
         if (row.leader() == node
                 || members.stream().filter(pending.topology()::isRunning).count() < JournalRow.MIN_COPIES
-                || isNeededForMending(node, row, pending.topology())) {
+                || isNeededForRepair(node, row, pending.topology())) {
             return false;
         }
         // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
         JournalRow rest = row.withLeader(row.leader())
                 .withReplicas(row.replicasBut(node), JournalRow.NOBODY)
                 .withInSync(members);
-        pending.put(node == row.home() && row.hasLeader() ? rest.withHome(row.leader()) : rest);
+        pending.put(node == row.preferredLeader() && row.hasLeader() ? rest.withPreferredLeader(row.leader()) : rest);
         return true;
     }
 
     /** While a replica that stays has holes, only one that is no whole copy either may go, and only if two whole remain. */
-    private boolean isNeededForMending(int node, JournalRow row, Topology topology) {
+    private boolean isNeededForRepair(int node, JournalRow row, Topology topology) {
         List<Integer> inSync = topology.inSyncNodes(row);
         List<Integer> whole = inSync.stream().filter(id -> isWhole(id, row)).toList();
         boolean holesStay = inSync.stream().anyMatch(id -> id != node && !whole.contains(id));
@@ -114,8 +114,8 @@ final class ReplicaMover {
 
     /** A new controller doesn't know until the node has answered it. */
     private boolean isWhole(int node, JournalRow row) {
-        List<Integer> holed = holedByNode.get(node);
-        return holed != null && !holed.contains(row.id());
+        List<Integer> damaged = damagedByNode.get(node);
+        return damaged != null && !damaged.contains(row.id());
     }
 
     private void begin(PendingCommit pending, Int2IntOpenHashMap arriving) {
@@ -168,7 +168,7 @@ final class ReplicaMover {
             // What it took beyond its share while an emptier node was busy, it would only have to pass on.
             boolean mayTake = arriving.get(target.id()) < MOVES_PER_NODE
                     && !(anyWaiting && placer.replicasOn(target.id()) >= counts.getAverage());
-            Optional<ReplicaCountBalancer.Move> move = mayTake ? balancer.takeFor(target) : Optional.empty();
+            Optional<ReplicaCountBalancer.ReplicaMove> move = mayTake ? balancer.takeFor(target) : Optional.empty();
             if (move.isPresent()) {
                 start(move.get().row(), move.get().source(), target, pending, placer);
                 arriving.addTo(target.id(), 1);

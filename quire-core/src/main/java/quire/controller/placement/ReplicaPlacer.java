@@ -103,7 +103,7 @@ public final class ReplicaPlacer {
         for (int node : row.replicas()) {
             if (node != row.leaving()) {
                 replicas.addTo(node, sign);
-                feeds.merge(List.of(row.home(), node), sign, Integer::sum);
+                feeds.merge(List.of(row.preferredLeader(), node), sign, Integer::sum);
                 row.replicas().forEach(other -> sharedJournals.merge(List.of(node, other), sign, Integer::sum));
             }
         }

@@ -16,7 +16,7 @@ import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.protocol.NodeReport.Commits;
 
-/** Node 1 has restarted, and is the home of two journals that node 2 leads meanwhile. */
+/** Node 1 has restarted, and is the preferred leader of two journals that node 2 leads meanwhile. */
 class HandoverThrottleTest {
     private static final int RETURNED = 1;
     private static final int USUAL_MILLIS = 20;
