@@ -128,15 +128,22 @@ class CommittedOffsetsTest {
         }
         groups.tryCommit("acme.wide", partitions / 2, 2).join();
         AtomicInteger copies = new AtomicInteger();
-        broker.appendFault = batch ->
-                Batches.recordCount(batch) > 1000 && copies.incrementAndGet() == 3 ? Outcome.NOT_LEADER : Outcome.OK;
+        // Taken at the fault, since the next compaction begins as soon as the shard has been loaded again.
+        CompletableFuture<Long> bytesAtFault = new CompletableFuture<>();
+        broker.appendFault = batch -> {
+            if (Batches.recordCount(batch) > 1000 && copies.incrementAndGet() == 3) {
+                bytesAtFault.complete(groups.shardBytes());
+                return Outcome.NOT_LEADER;
+            }
+            return Outcome.OK;
+        };
         eventually(
                 () -> groups.tryCommit("acme.wide", 1000, 2)
                         .thenApply(_ -> copies.get())
                         .join(),
                 seen -> seen >= 3);
         groups.failOver();
-        long interruptedBytes = groups.shardBytes();
+        long interruptedBytes = bytesAtFault.join();
 
         assertThat(offsetsOf("acme.wide")).hasSize(partitions).containsOnly(2L);
         groups.commit(1);
