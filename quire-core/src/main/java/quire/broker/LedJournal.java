@@ -59,7 +59,7 @@ public interface LedJournal {
 
     /**
      * Whole batches from disk, on the reader threads, which tenants share fairly. Empty if the offset isn't retained. Fails
-     * if the data is damaged here; it is being repaired, so the client should retry.
+     * if the data is damaged here; it is being repaired, so the client should retry. Cancelling it spares the read.
      */
     CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes);
 

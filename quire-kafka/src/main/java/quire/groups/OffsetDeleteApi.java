@@ -19,6 +19,9 @@ import quire.kafka.RequestContext;
 
 /** Deletes some of a group's offsets. As in Kafka, each partition that doesn't exist gets an error of its own. */
 record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
+    /** The library's reply is a hash table, which names that hash alike would take a second of its thread to fill. */
+    private static final int TOPICS_PER_TURN = 64;
+
     private record Unknown(String topic, int partition) {}
 
     ApiHandler handler() {
@@ -27,11 +30,9 @@ record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
 
     private CompletableFuture<OffsetDeleteResponseData> delete(
             RequestContext context, OffsetDeleteRequestData request) {
-        List<Unknown> unknown = takeOutUnknown(request, context.caller());
-        CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(
-                context.caller(),
-                request.groupId(),
-                turn -> turn.library().deleteOffsets(caller(context), request, BufferSupplier.NO_CACHING));
+        List<OffsetDeleteRequestTopic> known = new ArrayList<>();
+        List<Unknown> unknown = sortOutUnknown(request, context.caller(), known);
+        CompletableFuture<OffsetDeleteResponseData> deleted = deleteFrom(0, request.groupId(), known, context);
         return unknown.isEmpty()
                 ? deleted
                 : deleted.thenCombineAsync(
@@ -40,9 +41,36 @@ record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
                         context.executor());
     }
 
-    private List<Unknown> takeOutUnknown(OffsetDeleteRequestData request, Caller caller) {
+    private CompletableFuture<OffsetDeleteResponseData> deleteFrom(
+            int first, String group, List<OffsetDeleteRequestTopic> topics, RequestContext context) {
+        int end = Math.min(topics.size(), first + TOPICS_PER_TURN);
+        var piece = new OffsetDeleteRequestData().setGroupId(group);
+        piece.topics().addAll(topics.subList(first, end));
+        CompletableFuture<OffsetDeleteResponseData> deleted = coordinator.ask(
+                context.caller(),
+                group,
+                turn -> turn.library().deleteOffsets(caller(context), piece, BufferSupplier.NO_CACHING));
+        if (end == topics.size()) {
+            return deleted;
+        }
+        return deleted.thenComposeAsync(
+                done -> done.errorCode() != Errors.NONE.code()
+                        ? CompletableFuture.completedFuture(done)
+                        : deleteFrom(end, group, topics, context)
+                                .thenApplyAsync(rest -> combine(done, rest), context.executor()),
+                context.executor());
+    }
+
+    private static OffsetDeleteResponseData combine(OffsetDeleteResponseData done, OffsetDeleteResponseData rest) {
+        if (rest.errorCode() == Errors.NONE.code()) {
+            done.topics().forEach(topic -> rest.topics().add(topic.duplicate()));
+        }
+        return rest;
+    }
+
+    private List<Unknown> sortOutUnknown(
+            OffsetDeleteRequestData request, Caller caller, List<OffsetDeleteRequestTopic> known) {
         List<Unknown> unknown = new ArrayList<>();
-        var known = new OffsetDeleteRequestData.OffsetDeleteRequestTopicCollection();
         for (OffsetDeleteRequestTopic asked : request.topics()) {
             var kept = new OffsetDeleteRequestTopic().setName(asked.name());
             for (var partition : asked.partitions()) {
@@ -56,7 +84,6 @@ record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
                 known.add(kept);
             }
         }
-        request.setTopics(known);
         return unknown;
     }
 

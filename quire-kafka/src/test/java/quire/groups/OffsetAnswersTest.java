@@ -99,6 +99,25 @@ class OffsetAnswersTest {
                 .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
     }
 
+    /** The library gathers its answer in a table that crowded names make slow, so it must never get many at once. */
+    @Test
+    void theOffsetsOfManyTopicsAreDeletedInSeveralTurns() {
+        OffsetDeleteRequestTopic[] topics = new OffsetDeleteRequestTopic[200];
+        for (int i = 0; i < topics.length; i++) {
+            groups.broker.createTopic("acme.t" + i, 1);
+            groups.commit(commitRequest("acme.t" + i, 1, 5), 8);
+            topics[i] = deletion("acme.t" + i, 0);
+        }
+        long writes = groups.broker.appends.get();
+
+        OffsetDeleteResponseData response = deleteOffsets(topics);
+
+        assertThat(response.topics())
+                .hasSize(topics.length)
+                .allMatch(topic -> topic.partitions().find(0).errorCode() == 0);
+        assertThat(groups.broker.appends.get() - writes).isGreaterThan(2);
+    }
+
     private static OffsetDeleteRequestTopic deletion(String topic, int... partitions) {
         return new OffsetDeleteRequestTopic()
                 .setName(topic)

@@ -61,6 +61,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     volatile long lastCreatorId;
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
+    final AtomicLong cancelledReads = new AtomicLong();
+    public final AtomicLong appends = new AtomicLong();
     final AtomicLong leadershipLookups = new AtomicLong();
 
     /** What {@link #sync} answers. Tests put a pending or a false one here. */
@@ -218,6 +220,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     @Override
     public void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
+        appends.incrementAndGet();
         Runnable commit = () -> done.accept(commit(topic, partition, batch, expectedOffset));
         engine.execute(() -> {
             if (holdingAppends) {

@@ -110,8 +110,10 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
         if (broker.damaged) {
             return CompletableFuture.failedFuture(new IllegalStateException("bad checksum"));
         }
-        return broker.diskTurn.thenCompose(
+        CompletableFuture<List<CommittedBatch>> read = broker.diskTurn.thenCompose(
                 _ -> broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, maxBytes)));
+        read.whenComplete((_, _) -> broker.cancelledReads.addAndGet(read.isCancelled() ? 1 : 0));
+        return read;
     }
 
     @Override

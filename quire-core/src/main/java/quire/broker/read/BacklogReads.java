@@ -1,6 +1,7 @@
 package quire.broker.read;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,10 +14,14 @@ import quire.model.CommittedBatch;
 
 /**
  * Shares the reader threads between tenants, so that one replaying its backlog delays the others by a read at most, and
- * holds them all to a {@link BacklogPace}, so that they spare the producers. What {@link CatchUpReadCredits} have earned goes ahead
- * of all that. Any thread may call it, but for the two methods that say otherwise.
+ * holds them all to a {@link BacklogPace}, so that they spare the producers. Reads that {@link CatchUpReadCredits} pay
+ * for, and those of {@link LightReaders}, needn't wait for the pace. A read whose future has been cancelled is skipped.
+ * Any thread may call it, but for the two methods that say otherwise.
  */
 public final class BacklogReads {
+    /** Enough for every reader thread. The rest wait here, where tenants take turns, and not in the threads' queue. */
+    private static final int AT_ONCE_ON_CREDIT = 4;
+
     interface Read<T> {
         T run() throws IOException;
     }
@@ -24,15 +29,25 @@ public final class BacklogReads {
     /** @param bytesEver all that the partition has been sent so far */
     record Consumer(long partitionId, long offset, LongSupplier bytesEver) {}
 
+    private record Position(long partitionId, long offset) {}
+
     /** A consumer's read. While it waits for its turn it may earn the right to go at once; whichever is first counts. */
     private final class Fetch {
+        final String tenant;
+        final int cost;
         final Consumer consumer;
         final Read<List<CommittedBatch>> read;
         final CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
 
-        Fetch(Consumer consumer, Read<List<CommittedBatch>> read) {
+        Fetch(String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
+            this.tenant = tenant;
+            this.cost = cost;
             this.consumer = consumer;
             this.read = read;
+        }
+
+        Position position() {
+            return new Position(consumer.partitionId, consumer.offset);
         }
 
         void run(boolean isOnCredit) {
@@ -46,14 +61,21 @@ public final class BacklogReads {
         }
     }
 
-    private record Waiting(Runnable read, @Nullable Fetch fetch) {}
+    private record Waiting(String tenant, CompletableFuture<?> result, Runnable read, @Nullable Fetch fetch) {}
 
     private final Executor readers;
     private final LongSupplier nanos;
     private final FairQueue<Waiting> waiting = new FairQueue<>();
     private final Set<Fetch> unstarted = new LinkedHashSet<>();
     private final CatchUpReadCredits credits = new CatchUpReadCredits();
+    private final FairQueue<Fetch> earned = new FairQueue<>();
+
+    /** A credit is reduced only when its read is done, so until then it must not pay for another. */
+    private final Set<Position> creditsInUse = new HashSet<>();
+
+    private final LightReaders lightReaders = new LightReaders();
     private final BacklogPace pace;
+    private int runningOnCredit;
     private volatile boolean areReadsWaiting;
     private boolean wereReadsHeldBack;
     private long slowestAckNanos = -1;
@@ -66,18 +88,23 @@ public final class BacklogReads {
 
     public <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        enqueue(tenant, cost, new Waiting(() -> complete(result, read), null));
+        synchronized (this) {
+            waiting.add(tenant, new Waiting(tenant, result, () -> complete(result, read), null), cost);
+        }
+        dispatch();
         return result;
     }
 
     CompletableFuture<List<CommittedBatch>> fetch(
             String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
-        Fetch fetch = new Fetch(consumer, read);
-        if (hasEarned(consumer)) {
-            readers.execute(() -> fetch.run(true));
-        } else {
-            enqueue(tenant, cost, new Waiting(() -> fetch.run(false), fetch));
+        Fetch fetch = new Fetch(tenant, cost, consumer, read);
+        synchronized (this) {
+            if (!tryOnCredit(fetch)) {
+                waiting.add(tenant, new Waiting(tenant, fetch.result, () -> fetch.run(false), fetch), cost);
+                unstarted.add(fetch);
+            }
         }
+        dispatch();
         return fetch.result;
     }
 
@@ -85,21 +112,19 @@ public final class BacklogReads {
         return credits.hasEarned(consumer.partitionId, consumer.offset, consumer.bytesEver.getAsLong());
     }
 
+    private boolean tryOnCredit(Fetch fetch) {
+        boolean granted = hasEarned(fetch.consumer) && creditsInUse.add(fetch.position());
+        if (granted) {
+            earned.add(fetch.tenant, fetch, fetch.cost);
+        }
+        return granted;
+    }
+
     private synchronized void noteProgress(Consumer consumer, List<CommittedBatch> batches, boolean isOnCredit) {
         CommittedBatch last = batches.getLast();
         long bytes =
                 last.bytesBefore() + last.bytes().length - batches.getFirst().bytesBefore();
         credits.advance(consumer.partitionId, consumer.offset, last.endOffset(), isOnCredit ? bytes : 0);
-    }
-
-    private void enqueue(String tenant, int cost, Waiting read) {
-        synchronized (this) {
-            waiting.add(tenant, read, cost);
-            if (read.fetch != null) {
-                unstarted.add(read.fetch);
-            }
-        }
-        dispatch();
     }
 
     /** For the engine thread. Acknowledgements are also the clock that spreads reads evenly between ticks. */
@@ -112,21 +137,20 @@ public final class BacklogReads {
 
     /** For the engine thread. */
     public void tick() {
-        List<Fetch> earned;
         synchronized (this) {
             pace.tick(slowestAckNanos, wereReadsHeldBack);
+            lightReaders.tick();
             wereReadsHeldBack = false;
-            earned = unstarted.stream()
-                    .filter(fetch -> hasEarned(fetch.consumer))
-                    .toList();
-            earned.forEach(unstarted::remove);
+            unstarted.removeIf(fetch -> fetch.result.isDone() || tryOnCredit(fetch));
         }
         slowestAckNanos = -1;
-        earned.forEach(fetch -> readers.execute(() -> fetch.run(true)));
         dispatch();
     }
 
     public static <T> void complete(CompletableFuture<T> result, Read<T> read) {
+        if (result.isDone()) {
+            return;
+        }
         try {
             result.complete(read.run());
         } catch (IOException | RuntimeException e) {
@@ -135,30 +159,59 @@ public final class BacklogReads {
     }
 
     private void dispatch() {
-        while (takeNext() instanceof Waiting next) {
-            readers.execute(() -> run(next));
+        while (takeNext() instanceof Runnable next) {
+            readers.execute(next);
         }
     }
 
-    private synchronized @Nullable Waiting takeNext() {
+    private synchronized @Nullable Runnable takeNext() {
+        if (runningOnCredit < AT_ONCE_ON_CREDIT && !earned.isEmpty() && earned.poll(_ -> true) instanceof Fetch fetch) {
+            runningOnCredit++;
+            return () -> runOnCredit(fetch);
+        }
         while (!waiting.isEmpty() && pace.mayStart(nanos.getAsLong())) {
-            if (waiting.poll(_ -> true) instanceof Waiting next
-                    && (next.fetch == null || unstarted.remove(next.fetch))) {
+            if (waiting.poll(_ -> true) instanceof Waiting next && claim(next)) {
                 pace.started();
-                return next;
+                return () -> run(next, true);
             }
         }
         areReadsWaiting = !waiting.isEmpty();
         wereReadsHeldBack |= areReadsWaiting;
+        while (lightReaders.mayStart(waiting.tenantCount())
+                && waiting.poll(lightReaders::includes) instanceof Waiting next) {
+            if (claim(next)) {
+                lightReaders.started();
+                return () -> run(next, false);
+            }
+        }
         return null;
     }
 
-    private void run(Waiting next) {
+    /** False if it has gone on credit, or is no longer wanted. */
+    private boolean claim(Waiting next) {
+        return (next.fetch == null || unstarted.remove(next.fetch)) && !next.result.isDone();
+    }
+
+    private void runOnCredit(Fetch fetch) {
+        fetch.run(true);
+        synchronized (this) {
+            creditsInUse.remove(fetch.position());
+            runningOnCredit--;
+        }
+        dispatch();
+    }
+
+    private void run(Waiting next, boolean isPaced) {
         long began = nanos.getAsLong();
         next.read.run();
         synchronized (this) {
             long now = nanos.getAsLong();
-            pace.finished(now - began, now);
+            lightReaders.charge(next.tenant, now - began);
+            if (isPaced) {
+                pace.finished(now - began, now);
+            } else {
+                lightReaders.finished(now - began);
+            }
         }
         dispatch();
     }

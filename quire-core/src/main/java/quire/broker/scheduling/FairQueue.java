@@ -40,6 +40,10 @@ public final class FairQueue<T> {
         return lines.isEmpty();
     }
 
+    public int tenantCount() {
+        return lines.size();
+    }
+
     public void add(String tenant, T value, int cost) {
         Line<T> line = lines.get(tenant);
         if (line == null) {

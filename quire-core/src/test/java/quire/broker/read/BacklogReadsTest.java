@@ -1,5 +1,7 @@
 package quire.broker.read;
 
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -18,6 +20,7 @@ class BacklogReadsTest {
     private static final byte[] BATCH = new byte[MIB];
 
     private final Queue<Runnable> readers = new ArrayDeque<>();
+    private final List<String> readsMade = new ArrayList<>();
     private long now;
     private final BacklogReads reads = new BacklogReads(readers::add, () -> now);
     /** Every batch is one message of 1 MiB, and the hot partition is the only one that grows. */
@@ -53,7 +56,11 @@ class BacklogReadsTest {
     }
 
     private void runFor(int seconds) {
-        for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
+        runForTicks(seconds * Ticks.PER_SECOND);
+    }
+
+    private void runForTicks(int ticks) {
+        for (int tick = 0; tick < ticks; tick++) {
             hotEnd += 5;
             for (long end = now + Ticks.MILLIS * MILLI; now < end; now += MILLI / 10) {
                 reads.acknowledged(now / 100);
@@ -78,5 +85,81 @@ class BacklogReadsTest {
         assertThat(hotEnd).isEqualTo(150);
         assertThat(pursuers).allMatch(consumer -> hotEnd - consumer.offset < 70);
         assertThat(crowd.stream().mapToLong(consumer -> consumer.offset).sum()).isBetween(10L, 70L);
+    }
+
+    @Test
+    void aReadThatNobodyWantsAnyMoreIsNotMade() {
+        List<CompletableFuture<?>> abandoned = new ArrayList<>();
+        for (int offset = 0; offset < 100; offset++) {
+            abandoned.add(read("mallory", 1, offset));
+            abandoned.add(reads.submit("mallory", MIB, () -> readsMade.add("mallory")));
+        }
+        abandoned.forEach(read -> read.cancel(false));
+        var wanted = read("mallory", 1, 100);
+
+        runFor(1);
+
+        assertThat(wanted).isCompleted();
+        assertThat(readsMade).hasSize(1);
+    }
+
+    @Test
+    void oneCreditPaysForOneReadHoweverManyAskAtOnce() {
+        earnCreditAt(0);
+
+        for (int i = 0; i < 1000; i++) {
+            read("mallory", 0, 0);
+        }
+        while (!readers.isEmpty()) {
+            readers.remove().run();
+        }
+
+        assertThat(readsMade).hasSizeLessThan(5);
+    }
+
+    @Test
+    void readsOnCreditTakeTurnsByTenantToo() {
+        for (int offset = 0; offset <= 1000; offset++) {
+            earnCreditAt(2 * offset);
+        }
+        for (int offset = 0; offset < 1000; offset++) {
+            read("mallory", 0, 2 * offset);
+        }
+        read("acme", 0, 2000);
+
+        runFor(1);
+
+        assertThat(readsMade.indexOf("acme")).isBetween(0, 8);
+    }
+
+    @Test
+    void aTenantThatReadsLittleDoesNotWaitOutTheRestsThatAnotherHasCaused() {
+        for (int offset = 0; offset < 1000; offset++) {
+            read("mallory", 1, offset);
+        }
+        runFor(1);
+
+        for (int tick = 0; tick < 20; tick++) {
+            var light = reads.submit("acme", MIB, () -> now += MILLI / 10);
+            for (int i = 0; i < 2 && !readers.isEmpty(); i++) {
+                readers.remove().run();
+            }
+            assertThat(light).isCompleted();
+            runForTicks(1);
+        }
+        assertThat(readsMade).hasSizeLessThan(200);
+    }
+
+    private void earnCreditAt(long offset) {
+        reads.hasEarned(new BacklogReads.Consumer(0, offset, () -> 0));
+    }
+
+    private CompletableFuture<?> read(String tenant, long partitionId, long offset) {
+        return reads.fetch(tenant, MIB, new BacklogReads.Consumer(partitionId, offset, () -> MIB), () -> {
+            now += 2 * MILLI;
+            readsMade.add(tenant);
+            ByteBuffer.wrap(BATCH).putLong(0, offset);
+            return List.of(new CommittedBatch(partitionId, 0, offset * MIB, BATCH));
+        });
     }
 }

@@ -114,7 +114,8 @@ public final class BatchValidator {
             return maxTimestamp;
         } catch (ApiException e) {
             throw e;
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | StackOverflowError e) {
+            // Some decompressors call themselves for each empty stream that they meet.
             throw new InvalidRecordException("The batch can't be decompressed.", e);
         }
     }

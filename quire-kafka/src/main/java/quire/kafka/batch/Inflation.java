@@ -7,11 +7,12 @@ public final class Inflation {
     public static final int MAX_BYTES = 128 << 20;
 
     /** Setting a decompressor up costs about as much as running it over this many bytes. */
-    static final int SETUP_BYTES = 8 << 10;
+    private static final int SETUP_BYTES = 8 << 10;
 
     private final int allowedBytes;
     private long bytesLeft;
     private long inflatedBytes;
+    private int prepaidBytes;
 
     public Inflation(int allowedBytes) {
         this.allowedBytes = allowedBytes;
@@ -30,13 +31,21 @@ public final class Inflation {
         return inflatedBytes;
     }
 
+    /** A batch counts as no less than its own size, since blocks that inflate to nothing are the slowest of all. */
+    void begin(int compressedBytes) {
+        prepaidBytes = compressedBytes;
+        spend((long) SETUP_BYTES + compressedBytes);
+    }
+
     /** For bytes that came out of a decompressor. */
     void inflated(int bytes) {
         inflatedBytes += bytes;
-        spend(bytes);
+        int paid = Math.min(prepaidBytes, bytes);
+        prepaidBytes -= paid;
+        spend(bytes - paid);
     }
 
-    void spend(long bytes) {
+    private void spend(long bytes) {
         bytesLeft -= bytes;
         if (isSpent()) {
             throw new RecordTooLargeException(

@@ -49,7 +49,7 @@ public final class RecordScanner implements AutoCloseable {
             limit = batch.length;
             return;
         }
-        inflation.spend(Inflation.SETUP_BYTES);
+        inflation.begin(batch.length - Batches.HEADER_BYTES);
         CompressionType codec = CompressionType.forId(codecId(batch));
         ByteBuffer compressed = ByteBuffer.wrap(batch).position(Batches.HEADER_BYTES);
         if (codec == CompressionType.SNAPPY) {

@@ -32,6 +32,7 @@ final class DivergenceChecks {
 
     private final Directory directory;
     private final Queue<Check> waiting = new ArrayDeque<>();
+    private final List<CompletableFuture<?>> searches = new ArrayList<>();
 
     DivergenceChecks(Directory directory) {
         this.directory = directory;
@@ -46,12 +47,17 @@ final class DivergenceChecks {
     }
 
     CompletableFuture<List<Result>> runSome() {
+        searches.clear();
         List<CompletableFuture<Result>> results = new ArrayList<>();
         while (results.size() < AT_ONCE && waiting.poll() instanceof Check check) {
             results.add(run(check.portion(), check.here()));
         }
         return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
+    }
+
+    void cancel() {
+        searches.forEach(search -> search.cancel(false));
     }
 
     private CompletableFuture<Result> run(Portion portion, Location.Here here) {
@@ -61,8 +67,9 @@ final class DivergenceChecks {
         if (epoch > current) {
             return ifConfirmed(here, new Result(portion, current, Errors.OFFSET_OUT_OF_RANGE, null));
         }
-        return here.journal()
-                .findEpochEnd(here.topic(), here.index(), epoch)
+        CompletableFuture<EpochEnd> search = here.journal().findEpochEnd(here.topic(), here.index(), epoch);
+        searches.add(search);
+        return search
                 .thenCompose(end -> offset < here.startOffset() || (end.epoch() == epoch && end.offset() >= offset)
                         ? completedFuture(new Result(portion, current, Errors.NONE, null))
                         : ifConfirmed(here, new Result(portion, current, Errors.NONE, end)))

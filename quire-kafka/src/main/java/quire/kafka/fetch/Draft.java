@@ -254,6 +254,9 @@ final class Draft {
     }
 
     void close() {
+        if (checks != null) {
+            checks.cancel();
+        }
         portions.forEach(portion -> portion.cursor.portion = null);
     }
 }

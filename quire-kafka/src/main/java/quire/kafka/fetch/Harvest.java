@@ -44,6 +44,8 @@ final class Harvest implements IntFunction<ByteBuffer> {
     /** The first of those, and all that were offered after it. */
     private final List<Claim> deferred = new ArrayList<>(0);
 
+    private final List<CompletableFuture<?>> readsUnderWay = new ArrayList<>(0);
+
     private int sizeBytes;
     private int reservedBytes;
     private boolean leftSomeBehind;
@@ -152,9 +154,9 @@ final class Harvest implements IntFunction<ByteBuffer> {
             Location.Here at = backlog.location();
             int bytes = Math.clamp(roomFor(portion), 1, share);
             reservedBytes += bytes;
-            reads.add(at.journal()
-                    .read(at.topic(), at.index(), portion.readOffset, bytes)
-                    .handle((batches, _) -> new DiskRead(portion, batches)));
+            var read = at.journal().read(at.topic(), at.index(), portion.readOffset, bytes);
+            readsUnderWay.add(read);
+            reads.add(read.handle((batches, _) -> new DiskRead(portion, batches)));
         }
         memory.add(reservedBytes);
         backlogs.clear();
@@ -166,6 +168,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
     boolean accept(List<DiskRead> reads) {
         memory.add(-reservedBytes);
         reservedBytes = 0;
+        readsUnderWay.clear();
         List<Claim> claims = List.copyOf(deferred);
         deferred.clear();
         int next = 0;
@@ -229,8 +232,9 @@ final class Harvest implements IntFunction<ByteBuffer> {
         return Math.min(room(), portion.cursor.maxBytes - portion.sizeBytes());
     }
 
-    /** From here on the connection is charged for the reply. */
+    /** From here on the connection is charged for the reply. A read left waiting would keep the whole fetch in memory. */
     void close() {
+        readsUnderWay.forEach(read -> read.cancel(false));
         memory.add(-(sizeBytes + reservedBytes));
     }
 }

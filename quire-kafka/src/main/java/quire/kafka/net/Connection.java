@@ -63,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Intake intake;
     private final Outbox outbox;
     private final Alarms.Alarm throttleAlarm = new Alarms.Alarm(this::attendSoon);
+    private final TinyRecordGate gate = new TinyRecordGate(this);
     private final Runnable attend = this::attend;
     /** Whose {@link #share} it is. A login changes it. */
     private Caller caller;
@@ -89,11 +90,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         intake = new Intake(this, inbox);
         outbox = new Outbox(channel, loop, share.replies(), this::attendSoon);
         waitingSinceSeconds = loop.seconds();
+        ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+        if (tls != null) {
+            channel.pipeline().addBefore(tls.name(), null, gate);
+        }
         channel.config()
                 .setRecvByteBufAllocator(new ReadSizes(
                         intake::expectedBytes,
                         () -> share.messages().isScarce(),
-                        channel.pipeline().get(SslHandler.class) != null));
+                        tls != null));
         loop.add(this);
     }
 
@@ -101,6 +106,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
         loop.counters.bytesIn.add(bytes.readableBytes());
+        gate.decrypted(bytes.readableBytes());
         if (state != State.OPEN) {
             bytes.release();
             return;
@@ -170,7 +176,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             intake.discardAll();
         }
         // Reading on while a little is blocked saves two system calls, and notices a client that leaves.
-        boolean reading = progress == Progress.NEEDS_BYTES || inbox.size() < EARNEST_BYTES;
+        boolean reading = !gate.isHolding() && (progress == Progress.NEEDS_BYTES || inbox.size() < EARNEST_BYTES);
         if (reading != channel.config().isAutoRead()) {
             channel.config().setAutoRead(reading);
         }

@@ -1,5 +1,6 @@
 package quire.kafka.query;
 
+import quire.kafka.quota.Permits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -115,6 +116,21 @@ final class PartitionLookups {
                     return work.get();
                 },
                 context.background());
+    }
+
+    /** Runs work that keeps a batch in memory, of which a tenant's connections may have only a few between them. */
+    <T> CompletableFuture<T> holdingBatch(Supplier<CompletableFuture<T>> work) {
+        if (!(context.allowance().searchedBatches() instanceof Permits permits)) {
+            return work.get();
+        }
+        return permits.acquire()
+                .thenComposeAsync(
+                        _ -> {
+                            requireTimeFor(0);
+                            return work.get();
+                        },
+                        context.executor())
+                .whenComplete((_, _) -> permits.release());
     }
 
     void charge(Topic topic, long bytes) {

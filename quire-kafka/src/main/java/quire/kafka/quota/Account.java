@@ -16,7 +16,10 @@ final class Account {
 
     private static final int AUDIT_CHARS_PER_SECOND = 32 << 10;
 
+    private static final int SEARCHED_BATCHES = 8;
+
     final AuditShare audit = new AuditShare(AUDIT_CHARS_PER_SECOND);
+    final Permits searchedBatches = new Permits(SEARCHED_BATCHES);
     private final String tenant;
     private final long tenantId;
     private final Tenants tenants;

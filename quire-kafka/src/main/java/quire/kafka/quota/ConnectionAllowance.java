@@ -137,6 +137,11 @@ public final class ConnectionAllowance {
         }
     }
 
+    /** One for each batch that the searches of the tenant that logged in may hold in memory. Any thread may ask. */
+    public @Nullable Permits searchedBatches() {
+        return own == null ? null : own.searchedBatches;
+    }
+
     /** How long the topic's tenant must wait before it reads or searches again. Any thread may ask. */
     public int readDebtMillis(Topic topic) {
         return isMetered() ? accountOf(topic).waitMillis(Quota.BYTES_OUT) : 0;

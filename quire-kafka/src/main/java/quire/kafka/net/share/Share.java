@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param background parses large requests and builds large replies
  * @param inspector checks batches that are too much for the loop. Apart, so that writes never wait for reports.
  * @param time null unless the caller is a tenant
+ * @param tinyRecordTime likewise. Apart, so that a tenant that is merely busy is never kept from reading its sockets.
  */
 public record Share(
         RequestMemory messages,
@@ -17,7 +18,8 @@ public record Share(
         ReplyMemory replies,
         SideQueue background,
         SideQueue inspector,
-        @Nullable LoopTime time) {
+        @Nullable LoopTime time,
+        @Nullable LoopTime tinyRecordTime) {
     boolean isIdle() {
         return messages.isIdle()
                 && questions.isIdle()

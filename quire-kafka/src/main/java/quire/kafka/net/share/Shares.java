@@ -62,6 +62,7 @@ public final class Shares {
                     commonReplies,
                     commonBackground,
                     commonInspector,
+                    null,
                     null);
         }
         Member member = byTenant.computeIfAbsent(tenant, this::admit);
@@ -76,7 +77,8 @@ public final class Shares {
                 new ReplyMemory(replies, true),
                 new SideQueue(threads),
                 new SideQueue(threads),
-                new LoopTime(afterOthers)));
+                new LoopTime(afterOthers),
+ new LoopTime(afterOthers)));
     }
 
     public void leave(@Nullable String tenant) {

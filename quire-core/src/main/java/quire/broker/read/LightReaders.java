@@ -1,0 +1,52 @@
+package quire.broker.read;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The tenants that have had little of the reader threads lately. The {@link BacklogPace} stops all reading for a tick at
+ * a time when one tenant reads heavily, so these may go ahead of it, one read at a time and for a twentieth of a thread.
+ */
+final class LightReaders {
+    private static final long LIGHT_NANOS = 5_000_000;
+    private static final long NANOS_PER_TICK = 5_000_000;
+    private static final long FORGOTTEN_NANOS = 100_000;
+
+    /** In a larger crowd each is light, and together they are what the pace must hold back. */
+    private static final int MOST_TENANTS_WAITING = 8;
+
+    /** Halved at each tick. */
+    private final Map<String, Long> recentNanos = new HashMap<>();
+
+    private long spentNanos;
+    private boolean isRunning;
+
+    boolean includes(String tenant) {
+        return recentNanos.getOrDefault(tenant, 0L) < LIGHT_NANOS;
+    }
+
+    /** A tenant that waits alone is held back for its own reading. */
+    boolean mayStart(int tenantsWaiting) {
+        return tenantsWaiting > 1 && tenantsWaiting <= MOST_TENANTS_WAITING && !isRunning && spentNanos < NANOS_PER_TICK;
+    }
+
+    void started() {
+        isRunning = true;
+    }
+
+    void finished(long tookNanos) {
+        isRunning = false;
+        spentNanos += tookNanos;
+    }
+
+    /** For any read, paced or not. */
+    void charge(String tenant, long tookNanos) {
+        recentNanos.merge(tenant, tookNanos, Long::sum);
+    }
+
+    void tick() {
+        spentNanos = Math.max(0, spentNanos - NANOS_PER_TICK);
+        recentNanos.replaceAll((_, nanos) -> nanos / 2);
+        recentNanos.values().removeIf(nanos -> nanos < FORGOTTEN_NANOS);
+    }
+}
