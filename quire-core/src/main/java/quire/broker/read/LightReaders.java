@@ -5,7 +5,7 @@ import java.util.Map;
 
 /**
  * The tenants that have had little of the reader threads lately. The {@link BacklogPace} stops all reading for a tick at
- * a time when one tenant reads heavily, so these may go ahead of it, one read at a time and for a twentieth of a thread.
+ * a time when another tenant's reads or writes slow the node, so these may go ahead of it, one read at a time and for a twentieth of a thread.
  */
 final class LightReaders {
     private static final long LIGHT_NANOS = 5_000_000;
@@ -25,9 +25,8 @@ final class LightReaders {
         return recentNanos.getOrDefault(tenant, 0L) < LIGHT_NANOS;
     }
 
-    /** A tenant that waits alone is held back for its own reading. */
     boolean mayStart(int tenantsWaiting) {
-        return tenantsWaiting > 1 && tenantsWaiting <= MOST_TENANTS_WAITING && !isRunning && spentNanos < NANOS_PER_TICK;
+        return tenantsWaiting > 0 && tenantsWaiting <= MOST_TENANTS_WAITING && !isRunning && spentNanos < NANOS_PER_TICK;
     }
 
     void started() {

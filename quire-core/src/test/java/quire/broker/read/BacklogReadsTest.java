@@ -150,6 +150,17 @@ class BacklogReadsTest {
         assertThat(readsMade).hasSizeLessThan(200);
     }
 
+    @Test
+    void norTheDebtOfOneThatHasFinished() {
+        reads.submit("mallory", MIB, () -> now += 100 * MILLI);
+        readers.remove().run();
+        var light = reads.submit("acme", MIB, () -> now += MILLI / 10);
+
+        assertThat(readers).hasSize(1);
+        readers.remove().run();
+        assertThat(light).isCompleted();
+    }
+
     private void earnCreditAt(long offset) {
         reads.hasEarned(new BacklogReads.Consumer(0, offset, () -> 0));
     }

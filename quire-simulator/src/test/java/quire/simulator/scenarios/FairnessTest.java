@@ -109,4 +109,26 @@ class FairnessTest {
         assertThat(events.replicas()).allMatch(node -> node.statusOf(events).producers() <= 16);
         events.produce(Attempt.Content.idempotent("again", 0, 1)).awaitAcknowledged();
     }
+
+    @Test
+    void aFloodOfOldRepeatsStartsOnlyAFewSearchesAndIsToldToTryAgain() {
+        var cluster = SimulatedCluster.withNodes(3).start();
+        var flooded = cluster.createTopic("hot.events", 3, Map.of()).getFirst();
+        var quiet = cluster.createTopic("quiet.events", 3, Map.of()).getFirst();
+        for (int sequence = 0; sequence < 7; sequence++) {
+            flooded.produce(Attempt.Content.idempotent("hello", 1, sequence)).awaitAcknowledged();
+            quiet.produce(Attempt.Content.idempotent("hello", 2, sequence)).awaitAcknowledged();
+        }
+
+        var flood = IntStream.range(0, 500)
+                .mapToObj(_ -> flooded.produce(Attempt.Content.idempotent("hello", 1, 1)))
+                .toList();
+        var honest = quiet.produce(Attempt.Content.idempotent("hello", 2, 1));
+
+        assertThat(honest.awaitAcknowledged()).isEqualTo(1);
+        assertThat(flood.stream().map(Attempt::awaitOutcome)).containsOnly(Outcome.OK, Outcome.TIMED_OUT);
+        assertThat(flood.stream().filter(Attempt::wasAcknowledged).count()).isLessThan(250);
+        assertThat(flooded.produce(Attempt.Content.idempotent("hello", 1, 1)).awaitAcknowledged())
+                .isEqualTo(1);
+    }
 }
