@@ -1,6 +1,10 @@
 package quire.partition;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.LongSupplier;
 import quire.model.Batches;
 
@@ -11,24 +15,33 @@ import quire.model.Batches;
  * <p>The memory fades, because the producer may have sent the batch again to another replica and gone on from there.
  */
 public final class TurnedAway {
-    private static final int REFUSALS_KEPT = 256;
+    private static final int REFUSALS_KEPT = 2048;
+
+    /** A tenant can have its batches refused at will, and must not be able to push out another's. */
+    private static final int KEPT_PER_TENANT = 256;
+
     private static final long MEMORY_NANOS = 5_000_000_000L;
 
-    private record Refusal(int sequence, long atNanos) {}
+    private record Refusal(String tenant, int sequence, long atNanos) {}
 
     private final LinkedHashMap<ProducerKey, Refusal> earliest = new LinkedHashMap<>();
+    private final Map<String, SequencedSet<ProducerKey>> byTenant = new HashMap<>();
     private final LongSupplier elapsedNanos;
 
     public TurnedAway(LongSupplier elapsedNanos) {
         this.elapsedNanos = elapsedNanos;
     }
 
-    public void note(long partitionId, byte[] batch) {
+    public void note(String tenant, long partitionId, byte[] batch) {
         ProducerKey key = new ProducerKey(partitionId, Batches.producerId(batch));
         if (key.producerId() >= 0 && !wouldOvertake(key, Batches.baseSequence(batch))) {
-            earliest.put(key, new Refusal(Batches.baseSequence(batch), elapsedNanos.getAsLong()));
-            if (earliest.size() > REFUSALS_KEPT) {
-                earliest.pollFirstEntry();
+            earliest.put(key, new Refusal(tenant, Batches.baseSequence(batch), elapsedNanos.getAsLong()));
+            SequencedSet<ProducerKey> own = byTenant.computeIfAbsent(tenant, _ -> new LinkedHashSet<>());
+            own.add(key);
+            if (own.size() > KEPT_PER_TENANT) {
+                forget(own.getFirst());
+            } else if (earliest.size() > REFUSALS_KEPT) {
+                forget(earliest.firstEntry().getKey());
             }
         }
     }
@@ -41,7 +54,13 @@ public final class TurnedAway {
                 && elapsedNanos.getAsLong() - refusal.atNanos() < MEMORY_NANOS) {
             return true;
         }
-        earliest.remove(key);
+        forget(key);
         return false;
+    }
+
+    private void forget(ProducerKey key) {
+        if (earliest.remove(key) instanceof Refusal refusal) {
+            byTenant.computeIfPresent(refusal.tenant(), (_, own) -> own.remove(key) && own.isEmpty() ? null : own);
+        }
     }
 }

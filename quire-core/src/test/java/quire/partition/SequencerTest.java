@@ -87,16 +87,29 @@ class SequencerTest {
         send(1, 0, 0, 3);
         expireAllProducers();
 
-        turnedAway.note(ORDERS, batch(1, 0, 3, 2));
+        turnedAway.note("acme", ORDERS, batch(1, 0, 3, 2));
 
         assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OVERTAKING);
         assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
     }
 
     @Test
+    void anotherTenantsRefusalsDoNotLetAProducerOvertakeItsOwn() {
+        send(1, 0, 0, 3);
+        expireAllProducers();
+
+        turnedAway.note("acme", ORDERS, batch(1, 0, 3, 2));
+        for (long producer = 2; producer < 10_000; producer++) {
+            turnedAway.note("mallory", ORDERS + 1, batch(producer, 0, 0, 1));
+        }
+
+        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OVERTAKING);
+    }
+
+    @Test
     void aRefusalThatWasMadeGoodLongAgoIsNotHeldAgainstAForgottenProducer() {
         send(1, 0, 0, 3);
-        turnedAway.note(ORDERS, batch(1, 0, 3, 2));
+        turnedAway.note("acme", ORDERS, batch(1, 0, 3, 2));
         send(1, 0, 3, 2);
 
         nowNanos += Duration.ofMinutes(1).toNanos();

@@ -79,7 +79,10 @@ class CostlyRequestsTest {
 
         disk.complete(true);
         for (RawClient client : searchers) {
-            assertThat(client.receive(ListOffsetsResponseData.class).topics().getFirst().partitions())
+            assertThat(client.receive(ListOffsetsResponseData.class)
+                            .topics()
+                            .getFirst()
+                            .partitions())
                     .extracting("offset")
                     .containsOnly(0L);
             client.close();

@@ -31,7 +31,9 @@ class QuorumPortTest {
     @Test
     void aNodesCertificateSpeaksOnlyForAControllerOnTheHostThatItNames(@TempDir Path folder) throws IOException {
         DevelopmentSecrets.makeCertificates(folder);
-        Files.writeString(folder.resolve(Secrets.OPERATORS), "operator:" + Verifier.of("secret").encode());
+        Files.writeString(
+                folder.resolve(Secrets.OPERATORS),
+                "operator:" + Verifier.of("secret").encode());
         int number = freePort();
         var voters = List.of(new Voter(1, HERE, number), new Voter(2, HERE, 1), new Voter(3, "elsewhere.example", 1));
         try (Tls tls = Tls.watch(folder, HERE);

@@ -1,5 +1,7 @@
 package quire.broker.admission;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import quire.broker.AppendResult;
 import quire.broker.LedJournal;
@@ -8,6 +10,10 @@ import quire.broker.status.Telemetry;
 
 /** Answers the batches that neither follow their producer's last one nor repeat a recent one. */
 final class OutOfSequenceWrites {
+    /** A repeat of 70 bytes can take megabytes of reading, so a tenant's further ones are told to try again. */
+    private static final int SEARCHES_PER_TENANT = 16;
+
+    private final Map<String, Integer> searches = new HashMap<>();
     private final LedJournal led;
     private final Executor engine;
     private final Telemetry telemetry;
@@ -27,6 +33,12 @@ final class OutOfSequenceWrites {
 
     /** What it finds is committed, so the answer holds even if this node has stopped leading by then. */
     void answerFromLog(ProducedBatch write, long latestOffset) {
+        String tenant = write.topic().tenant();
+        if (searches.getOrDefault(tenant, 0) == SEARCHES_PER_TENANT) {
+            write.refuse(Outcome.TIMED_OUT, telemetry);
+            return;
+        }
+        searches.merge(tenant, 1, Integer::sum);
         long startOffset = led.startOffset(write.partitionId());
         DuplicateBatchSearch.Reader reader =
                 (offset, bytes) -> led.read(write.topic(), write.partition(), offset, bytes);
@@ -34,6 +46,7 @@ final class OutOfSequenceWrites {
                 .backFrom(latestOffset)
                 .whenCompleteAsync(
                         (original, failure) -> {
+                            searches.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
                             if (failure != null) {
                                 write.refuse(Outcome.TIMED_OUT, telemetry);
                             } else if (original.isPresent()) {

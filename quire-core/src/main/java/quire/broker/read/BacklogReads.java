@@ -61,7 +61,11 @@ public final class BacklogReads {
         }
     }
 
-    private record Waiting(String tenant, CompletableFuture<?> result, Runnable read, @Nullable Fetch fetch) {}
+    private record Waiting(
+            String tenant,
+            CompletableFuture<?> result,
+            Runnable read,
+            @Nullable Fetch fetch) {}
 
     private final Executor readers;
     private final LongSupplier nanos;

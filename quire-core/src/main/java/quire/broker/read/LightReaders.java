@@ -8,14 +8,14 @@ import java.util.Map;
  * a time when another tenant's reads or writes slow the node, so these may go ahead of it, one read at a time and for a twentieth of a thread.
  */
 final class LightReaders {
-    private static final long LIGHT_NANOS = 5_000_000;
+    private static final long LIGHT_NANOS = 20_000_000;
     private static final long NANOS_PER_TICK = 5_000_000;
     private static final long FORGOTTEN_NANOS = 100_000;
 
     /** In a larger crowd each is light, and together they are what the pace must hold back. */
     private static final int MOST_TENANTS_WAITING = 8;
 
-    /** Halved at each tick. */
+    /** Fades by an eighth at each tick, which is slowly enough that a heavy reader stays heavy through a rest. */
     private final Map<String, Long> recentNanos = new HashMap<>();
 
     private long spentNanos;
@@ -26,7 +26,10 @@ final class LightReaders {
     }
 
     boolean mayStart(int tenantsWaiting) {
-        return tenantsWaiting > 0 && tenantsWaiting <= MOST_TENANTS_WAITING && !isRunning && spentNanos < NANOS_PER_TICK;
+        return tenantsWaiting > 0
+                && tenantsWaiting <= MOST_TENANTS_WAITING
+                && !isRunning
+                && spentNanos < NANOS_PER_TICK;
     }
 
     void started() {
@@ -45,7 +48,7 @@ final class LightReaders {
 
     void tick() {
         spentNanos = Math.max(0, spentNanos - NANOS_PER_TICK);
-        recentNanos.replaceAll((_, nanos) -> nanos / 2);
+        recentNanos.replaceAll((_, nanos) -> nanos - nanos / 8);
         recentNanos.values().removeIf(nanos -> nanos < FORGOTTEN_NANOS);
     }
 }

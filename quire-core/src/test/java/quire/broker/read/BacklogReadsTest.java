@@ -1,13 +1,13 @@
 package quire.broker.read;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.model.CommittedBatch;
@@ -106,6 +106,9 @@ class BacklogReadsTest {
     @Test
     void oneCreditPaysForOneReadHoweverManyAskAtOnce() {
         earnCreditAt(0);
+        // So that no read can go for any other reason.
+        reads.submit("mallory", MIB, () -> now += 100 * MILLI);
+        readers.remove().run();
 
         for (int i = 0; i < 1000; i++) {
             read("mallory", 0, 0);
@@ -114,7 +117,7 @@ class BacklogReadsTest {
             readers.remove().run();
         }
 
-        assertThat(readsMade).hasSizeLessThan(5);
+        assertThat(readsMade).hasSize(1);
     }
 
     @Test
@@ -151,7 +154,7 @@ class BacklogReadsTest {
     }
 
     @Test
-    void norTheDebtOfOneThatHasFinished() {
+    void aTenantThatReadsLittleDoesNotPayForAnothersSlowRead() {
         reads.submit("mallory", MIB, () -> now += 100 * MILLI);
         readers.remove().run();
         var light = reads.submit("acme", MIB, () -> now += MILLI / 10);

@@ -69,8 +69,7 @@ final class DivergenceChecks {
         }
         CompletableFuture<EpochEnd> search = here.journal().findEpochEnd(here.topic(), here.index(), epoch);
         searches.add(search);
-        return search
-                .thenCompose(end -> offset < here.startOffset() || (end.epoch() == epoch && end.offset() >= offset)
+        return search.thenCompose(end -> offset < here.startOffset() || (end.epoch() == epoch && end.offset() >= offset)
                         ? completedFuture(new Result(portion, current, Errors.NONE, null))
                         : ifConfirmed(here, new Result(portion, current, Errors.NONE, end)))
                 .exceptionally(_ -> new Result(portion, current, Errors.KAFKA_STORAGE_ERROR, null));

@@ -96,9 +96,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         channel.config()
                 .setRecvByteBufAllocator(new ReadSizes(
-                        intake::expectedBytes,
-                        () -> share.messages().isScarce(),
-                        tls != null));
+                        intake::expectedBytes, () -> share.messages().isScarce(), tls != null));
         loop.add(this);
     }
 

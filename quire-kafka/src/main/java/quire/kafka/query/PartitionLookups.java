@@ -1,6 +1,5 @@
 package quire.kafka.query;
 
-import quire.kafka.quota.Permits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -15,6 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
+import quire.kafka.quota.Permits;
 import quire.model.Topic;
 
 /**

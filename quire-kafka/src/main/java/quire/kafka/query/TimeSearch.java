@@ -27,10 +27,11 @@ record TimeSearch(Location.Here partition, long timestamp, PartitionLookups look
     private CompletableFuture<Listed> within(BatchInfo batch) {
         long end = batch.baseOffset() + batch.recordCount();
         return lookups.holdingBatch(() -> partition
-                .journal()
-                .read(partition.topic(), partition.index(), end - 1, 1)
-                .thenCompose(read -> lookups.inBackground(
-                        partition.topic(), () -> read.stream().findFirst().flatMap(only -> scan(only.bytes())))))
+                        .journal()
+                        .read(partition.topic(), partition.index(), end - 1, 1)
+                        .thenCompose(read -> lookups.inBackground(
+                                partition.topic(),
+                                () -> read.stream().findFirst().flatMap(only -> scan(only.bytes())))))
                 .thenCompose(found -> found.isPresent() ? completedFuture(found.get()) : from(end));
     }
 

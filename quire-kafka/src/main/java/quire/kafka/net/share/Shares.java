@@ -78,7 +78,7 @@ public final class Shares {
                 new SideQueue(threads),
                 new SideQueue(threads),
                 new LoopTime(afterOthers),
- new LoopTime(afterOthers)));
+                new LoopTime(afterOthers)));
     }
 
     public void leave(@Nullable String tenant) {
