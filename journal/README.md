@@ -83,6 +83,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [baseline](baseline.md): the commit that later work is measured against
 - [thirty-machines](thirty-machines.md): the target rate on separate machines, and what stops it
 - [load-generator](load-generator.md): a generator that can't flatter either broker
+- [a-hot-set-that-moves](a-hot-set-that-moves.md): which tenants need clients of their own, so that the generator adds no delay
 - [fault-test](fault-test.md): what it is made of, and how we know that it can fail
 - [independent-review](independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
 - [differential-test](differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
