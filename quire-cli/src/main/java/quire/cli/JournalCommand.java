@@ -2,6 +2,7 @@ package quire.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ import quire.model.JournalRow;
 final class JournalCommand {
     @Command(
             name = "list",
-            description = "List journals.",
+            description = "List journals, with how fast each is written to and how much it retains.",
             footer = "%nExample:%n  quire journal list --node 7 --unhealthy")
     static final class ListAll implements Runnable {
         @Option(names = "--node", paramLabel = "NODE", description = "Only those with a replica on this node.")
@@ -180,7 +181,8 @@ final class JournalCommand {
     }
 
     private static Table table(List<Journal> journals) {
-        var table = new Table("JOURNAL", "HEALTH", "EPOCH", "LEADER", "REPLICAS", "IN-SYNC", "PARTITIONS", "NOTE");
+        var table = new Table(
+                "JOURNAL", "HEALTH", "EPOCH", "LEADER", "REPLICAS", "IN-SYNC", "PARTITIONS", "RATE", "SIZE", "NOTE");
         for (Journal journal : journals) {
             boolean moving = journal.waitingFor().isEmpty() && journal.leaving() != null;
             table.row(
@@ -191,8 +193,19 @@ final class JournalCommand {
                     journal.replicas(),
                     journal.inSync(),
                     journal.partitions(),
+                    journal.bytesPerSecond() instanceof Long rate ? bytes(rate) + "/s" : "",
+                    journal.retainedBytes() instanceof Long size ? bytes(size) : "",
                     moving ? "moving off node " + journal.leaving() : journal.waitingFor());
         }
         return table;
+    }
+
+    /** Quiet and hot journals are a million times apart, so no one unit will do. */
+    private static String bytes(long count) {
+        int power = (63 - Long.numberOfLeadingZeros(count)) / 10;
+        return power == 0
+                ? count + "B"
+                : String.format(
+                        Locale.ROOT, "%.1f%ciB", (double) count / (1L << 10 * power), "KMGTPE".charAt(power - 1));
     }
 }

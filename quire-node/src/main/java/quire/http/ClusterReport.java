@@ -59,6 +59,8 @@ public record ClusterReport(
 
     /**
      * @param leaving the replica that is being replaced, if one is
+     * @param bytesPerSecond committed in the last few seconds; null if no leader answered
+     * @param retainedBytes in one copy: the leader's, or else the largest. Null if no replica answered.
      * @param waitingFor why it takes no writes; empty if it takes them
      */
     public record Journal(
@@ -70,6 +72,8 @@ public record ClusterReport(
             List<Integer> inSync,
             @Nullable Integer leaving,
             int partitions,
+            @Nullable Long bytesPerSecond,
+            @Nullable Long retainedBytes,
             String waitingFor) {}
 
     public Optional<Node> node(int id) {

@@ -66,6 +66,10 @@ final class Diagnosis {
     private Journal journal(JournalRow row, int partitions) {
         List<Integer> inSync = survey.inSync(row);
         String waitingFor = whyNoWrites(row, inSync);
+        Optional<ReplicaStatus> leader = statusOf(row, row.leader());
+        Optional<ReplicaStatus> sized = leader.or(() -> row.replicas().stream()
+                .flatMap(id -> statusOf(row, id).stream())
+                .max(Comparator.comparingLong(ReplicaStatus::retainedBytes)));
         return new Journal(
                 row.id(),
                 !waitingFor.isEmpty()
@@ -77,7 +81,13 @@ final class Diagnosis {
                 inSync,
                 row.leaving() == JournalRow.NOBODY ? null : row.leaving(),
                 partitions,
+                leader.map(ReplicaStatus::bytesPerSecond).orElse(null),
+                sized.map(ReplicaStatus::retainedBytes).orElse(null),
                 waitingFor);
+    }
+
+    private Optional<ReplicaStatus> statusOf(JournalRow row, int node) {
+        return Optional.ofNullable(survey.reports().get(node)).flatMap(report -> report.replica(row.id()));
     }
 
     private String whyNoWrites(JournalRow row, List<Integer> inSync) {
@@ -90,8 +100,7 @@ final class Diagnosis {
             return "no disk space on " + Phrases.of("node", full);
         }
         Optional<String> ownAccount = (leaderAtWork ? Stream.of(row.leader()) : row.replicas().stream())
-                .flatMap(id -> Stream.ofNullable(survey.reports().get(id)))
-                .flatMap(report -> report.replica(row.id()).stream())
+                .flatMap(id -> statusOf(row, id).stream())
                 .map(ReplicaStatus::waitingFor)
                 .filter(awaited -> !awaited.isEmpty())
                 .map(awaited -> "waiting for " + awaited)

@@ -9,6 +9,24 @@ class DiagnosisTest {
     private final Scene scene = new Scene(5).journal(1, 2, 3).journal(3, 4, 5).journal(2, 4, 5);
 
     @Test
+    void aJournalsRateIsUnknownWithoutItsLeaderButAnyReplicaCanTellItsSize() {
+        Scene scene = new Scene(4)
+                .journal(1, 2, 3)
+                .traffic(1, 0, 500, 7_000)
+                .traffic(2, 0, 0, 8_000)
+                .traffic(3, 0, 0, 6_000);
+
+        assertThat(scene.diagnose().journals().getFirst())
+                .returns(500L, ClusterReport.Journal::bytesPerSecond)
+                .returns(7_000L, ClusterReport.Journal::retainedBytes);
+        assertThat(scene.silence(1).diagnose().journals().getFirst())
+                .returns(null, ClusterReport.Journal::bytesPerSecond)
+                .returns(8_000L, ClusterReport.Journal::retainedBytes);
+        assertThat(scene.silence(2).silence(3).diagnose().journals().getFirst().retainedBytes())
+                .isNull();
+    }
+
+    @Test
     void aHealthyClusterHasNothingToSay() {
         ClusterReport report = scene.diagnose();
 

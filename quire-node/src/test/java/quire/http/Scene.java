@@ -70,7 +70,16 @@ final class Scene {
 
     /** It is in sync all the same. */
     Scene damage(int id, int journal, Damage damage) {
-        var replica = new BrokerStatus.ReplicaStatus(journal, BrokerStatus.Role.FOLLOWER, 1, 9, 9, 0, 1, 0, damage, "");
+        var replica =
+                new BrokerStatus.ReplicaStatus(journal, BrokerStatus.Role.FOLLOWER, 1, 9, 9, 0, 1, 0, 0, 0, damage, "");
+        reports.put(id, report(id, ServingState.SERVING, VOTING, replica));
+        return this;
+    }
+
+    Scene traffic(int id, int journal, long bytesPerSecond, long retainedBytes) {
+        var role = journals.get(journal).leader() == id ? BrokerStatus.Role.LEADER : BrokerStatus.Role.FOLLOWER;
+        var replica = new BrokerStatus.ReplicaStatus(
+                journal, role, 1, 9, 9, 0, 1, 0, bytesPerSecond, retainedBytes, Damage.NONE, "");
         reports.put(id, report(id, ServingState.SERVING, VOTING, replica));
         return this;
     }

@@ -7,6 +7,7 @@ import quire.broker.admission.ProducedBatch;
 import quire.broker.admission.WritePath;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.status.ByteRateMeter;
 import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
 import quire.model.Entry;
@@ -27,6 +28,7 @@ public final class LeaderRole {
     private final TakeoverTimer takeover;
     private final LedJournals led;
     private final Broker.Listener listeners;
+    private final ByteRateMeter committed = new ByteRateMeter();
     private long costAtLastTick;
     private double costPerSecond;
 
@@ -64,6 +66,7 @@ public final class LeaderRole {
     void onApplied(Entry entry) {
         if (log.isServing() && entry.payload() instanceof Payload.Batch batch) {
             writes.onApplied(entry, batch);
+            committed.add(batch.bytes().length);
             listeners.committed(batch.partitionId());
         }
     }
@@ -99,8 +102,13 @@ public final class LeaderRole {
             refuseAll(Outcome.TIMED_OUT, Outcome.UNAVAILABLE);
         }
         writes.tick();
+        committed.tick();
         costPerSecond += LOAD_SMOOTHING * ((writes.totalCost() - costAtLastTick) * Ticks.PER_SECOND - costPerSecond);
         costAtLastTick = writes.totalCost();
+    }
+
+    long committedBytesPerSecond() {
+        return committed.bytesPerSecond();
     }
 
     public NodeReport.Load load() {

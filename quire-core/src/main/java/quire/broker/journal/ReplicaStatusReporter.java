@@ -30,6 +30,8 @@ final class ReplicaStatusReporter {
                 leading == null ? 0 : leading.leader().lagEntries(),
                 journal.replica().state().partitionCount(),
                 journal.replica().state().producers().size(),
+                leading == null ? 0 : leading.committedBytesPerSecond(),
+                journal.replica().retainedBytes(),
                 repair.damage(),
                 waitingFor(leading));
     }
