@@ -22,6 +22,8 @@ measured either. The tests use it instead, as a second encoder against which the
 **Choice.** Structures that begin with their length and grow at the end. The length is filled in afterwards, so nothing is
 copied. It isn't free: about 25 ns and 8 bytes for each entry, 12 ns and 4 bytes for each Ack, and 4 bytes for each topic
 (the image of 30,000 topics of five partitions went from 2.33 to 2.45 MB). A field can't be removed, only left zero.
+Restarting a node of an empty cluster until it was ready, eight times each and alternately, took 1,035 to 1,466 ms before
+(median 1,081) and 924 to 1,295 ms after (median 1,141). The spread is too wide to show a difference of that size.
 
 **Two traps.** If absent fields read as zero, so would the missing items of a list whose count lies, so lists insist on
 their items. And the controller's files took an unknown version for damage, so a raised version would have made a voter
