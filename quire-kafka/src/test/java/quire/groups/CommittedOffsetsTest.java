@@ -159,6 +159,8 @@ class CommittedOffsetsTest {
 
         broker.synced = new CompletableFuture<>();
         CompletableFuture<Errors> early = groups.tryCommit("acme.new", 1, 1);
+        // The topic is looked up on another thread, and must not be created before that has missed it.
+        eventually(broker.synced::getNumberOfDependents, waiting -> waiting > 0);
         broker.createTopic("acme.new", 1);
         broker.synced.complete(true);
         assertThat(early.join()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
