@@ -60,9 +60,17 @@ final class ShardLoader {
     /** Leaves out deleted tenants' groups, and offsets of topics that were deleted while nobody coordinated the shard. */
     private boolean isWanted(byte[] key, byte[] value) {
         return shard.tenants.accepts(RecordKeys.groupOf(key), RecordFormat.tenantIdOf(value))
-                && !(RecordKeys.isOffset(key)
-                        && RecordFormat.read(key, value).value().message() instanceof OffsetCommitValue offset
-                        && catalog.isDeleted(offset.topicId().getLeastSignificantBits()));
+                && !(RecordKeys.isOffset(key) && isOfDeletedTopic(key, value));
+    }
+
+    /** An offset that can't be read is kept, so that its replay fails and defers only its own group. */
+    private boolean isOfDeletedTopic(byte[] key, byte[] value) {
+        try {
+            return RecordFormat.read(key, value).value().message() instanceof OffsetCommitValue offset
+                    && catalog.isDeleted(offset.topicId().getLeastSignificantBits());
+        } catch (RuntimeException _) {
+            return false;
+        }
     }
 
     /**

@@ -176,6 +176,10 @@ final class Shards implements Broker.Listener, AutoCloseable {
                 return;
             }
             loader.failedReads = failedRead == null ? 0 : loader.failedReads + 1;
+            if (failedRead == null) {
+                // Such a group may have been deleted since, and its name used again.
+                loader.unloadable.clear();
+            }
             if (Integer.bitCount(loader.failedReads) == 1) {
                 LOG.warn("Can't load shard {} of the consumer groups yet, and will retry: {}", index, "" + failedRead);
             }

@@ -1,9 +1,13 @@
 package quire.groups.limits;
 
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT;
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_MEMBER_METADATA;
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_REGULAR_EXPRESSION;
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER;
+
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
-import org.apache.kafka.coordinator.group.generated.CoordinatorRecordType;
 
 /** Estimates of the heap that the library's state takes, in bytes. */
 public final class Footprint {
@@ -25,14 +29,20 @@ public final class Footprint {
 
     /** What a record of the log becomes once it is loaded, besides its entry in the index. */
     public static long ofRecord(short type, int valueBytes) {
-        int expansion = switch (CoordinatorRecordType.fromId(type)) {
+        return RECORD + expansionOf(type) * valueBytes;
+    }
+
+    /** By number, since a record of an unknown type must be indexed too. */
+    private static long expansionOf(short type) {
+        if (type == CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER.id() || type == CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT.id()) {
             // Four bytes for a partition become boxed numbers in several maps.
-            case CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER, CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT -> 14;
-            case CONSUMER_GROUP_MEMBER_METADATA, CONSUMER_GROUP_REGULAR_EXPRESSION -> 6;
-            // One character outside Latin-1 doubles a whole string.
-            default -> 2;
-        };
-        return RECORD + (long) expansion * valueBytes;
+            return 14;
+        }
+        if (type == CONSUMER_GROUP_MEMBER_METADATA.id() || type == CONSUMER_GROUP_REGULAR_EXPRESSION.id()) {
+            return 6;
+        }
+        // One character outside Latin-1 doubles a whole string.
+        return 2;
     }
 
     public static int ofIndexEntry(int keyBytes) {
