@@ -51,7 +51,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [group-limits](group-limits.md): quotas, a budget and fair turns for groups, and holding their state once
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
 - [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
-- [listing-groups](listing-groups.md): why a listing missed groups during handovers, and why a restarted node makes it wait
+- [listing-groups](listing-groups.md): why a listing missed groups during handovers, why the cure made it wait out every restart, and why nodes now look twice
 - [tenant-isolation](tenant-isolation.md): keeping tenants apart on every API
 - [stored-bytes-for-the-cluster](stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
@@ -85,6 +85,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [load-generator](load-generator.md): a generator that can't flatter either broker
 - [a-hot-set-that-moves](a-hot-set-that-moves.md): which tenants need clients of their own, so that the generator adds no delay
 - [fault-test](fault-test.md): what it is made of, and how we know that it can fail
+- [review-of-groups](review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
 - [independent-review](independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
 - [differential-test](differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
 

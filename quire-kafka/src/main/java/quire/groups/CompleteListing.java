@@ -3,11 +3,16 @@ package quire.groups;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.Broker;
 import quire.kafka.InternalTopics;
@@ -18,30 +23,34 @@ import quire.model.Topic;
 import quire.model.Topology;
 
 /**
- * Says when this node may give its part of a listing of groups. A client adds up all the nodes' answers, and asks again
+ * Gives this node's part of a listing of groups. A client asks all the nodes at once, adds up their answers, and asks again
  * only those that refused or were unreachable. So a shard would pass for empty if it had no coordinator, or if it moved to
  * a node that had already answered from one that had yet to.
  *
- * <p>Every node therefore refuses while any shard has no coordinator, since any of them may get it. And shards move away
- * from their journal's first replica, or back to it, so that node refuses until they are back.
+ * <p>Every node therefore refuses while any shard has no coordinator, since any of them may get it. And each looks twice, a
+ * moment apart, so a shard that is handed over meanwhile is in the giver's first look or the receiver's second.
  */
 final class CompleteListing implements Broker.Listener {
     /** How long Kafka's clients go on with one call. A listing that began before that has been given up. */
     static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Longer than a handover, plus the time between one listing's arrivals at two nodes. */
+    private static final long BETWEEN_LOOKS_MILLIS = 200;
 
     /** Some clients don't ask again, so an election is waited out here. */
     private static final Duration PATIENCE = Duration.ofMillis(2500);
 
     private static final long RETRY_MILLIS = 50;
 
+    private final Broker broker;
     private final Directory directory;
     private final LongSupplier nanoClock;
-    private volatile long lastMoveNanos;
+    private final Map<Integer, Long> lostNanosByJournal = new ConcurrentHashMap<>();
 
     private CompleteListing(Broker broker, LongSupplier nanoClock) {
+        this.broker = broker;
         this.directory = new Directory(broker);
         this.nanoClock = nanoClock;
-        this.lastMoveNanos = nanoClock.getAsLong();
     }
 
     static CompleteListing watch(Broker broker, LongSupplier nanoClock) {
@@ -52,15 +61,35 @@ final class CompleteListing implements Broker.Listener {
 
     @Override
     public void leadershipChanged(int journal) {
-        lastMoveNanos = nanoClock.getAsLong();
+        if (broker.led(journal) == null) {
+            lostNanosByJournal.put(journal, nanoClock.getAsLong());
+        } else {
+            lostNanosByJournal.remove(journal);
+        }
     }
 
     /** @param listOwnShards fails rather than leave out a shard that the metadata gives to this node */
-    <T> CompletableFuture<T> list(Supplier<CompletableFuture<T>> listOwnShards, Executor executor) {
-        return listUntil(nanoClock.getAsLong() + PATIENCE.toNanos(), listOwnShards, executor);
+    CompletableFuture<List<ListedGroup>> list(
+            Supplier<CompletableFuture<List<ListedGroup>>> listOwnShards, Executor executor) {
+        long deadlineNanos = nanoClock.getAsLong() + PATIENCE.toNanos();
+        Executor later = CompletableFuture.delayedExecutor(BETWEEN_LOOKS_MILLIS, MILLISECONDS, executor);
+        // A stopping node receives nothing, and a client that it leaves unanswered would wait for its return.
+        return look(deadlineNanos, listOwnShards, executor)
+                .thenCompose(first -> isStopping()
+                        ? CompletableFuture.completedFuture(first)
+                        : CompletableFuture.runAsync(() -> {}, later)
+                                .thenCompose(_ -> look(deadlineNanos, listOwnShards, executor))
+                                .thenApplyAsync(second -> union(first, second), executor));
     }
 
-    private <T> CompletableFuture<T> listUntil(
+    private static List<ListedGroup> union(List<ListedGroup> earlier, List<ListedGroup> later) {
+        Map<String, ListedGroup> byId = new LinkedHashMap<>();
+        earlier.forEach(group -> byId.put(group.groupId(), group));
+        later.forEach(group -> byId.put(group.groupId(), group));
+        return List.copyOf(byId.values());
+    }
+
+    private <T> CompletableFuture<T> look(
             long deadlineNanos, Supplier<CompletableFuture<T>> listOwnShards, Executor executor) {
         return directory
                 .sync()
@@ -75,7 +104,7 @@ final class CompleteListing implements Broker.Listener {
                 .exceptionallyComposeAsync(
                         failure -> nanoClock.getAsLong() - deadlineNanos > 0
                                 ? CompletableFuture.failedFuture(failure)
-                                : listUntil(deadlineNanos, listOwnShards, executor),
+                                : look(deadlineNanos, listOwnShards, executor),
                         CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, executor));
     }
 
@@ -93,19 +122,31 @@ final class CompleteListing implements Broker.Listener {
         return shards == null
                 || IntStream.range(0, shards.partitionCount())
                         .mapToObj(shard -> topology.journal(shards.journalOf(shard)))
-                        .allMatch(row -> hasCoordinator(row, topology) && !isAwaitedHere(row, topology));
+                        .allMatch(row -> hasCoordinator(row, topology) && !wasTakenFromHere(row, topology));
     }
 
-    private static boolean hasCoordinator(JournalRow row, Topology topology) {
-        return topology.node(row.leader()) instanceof NodeInfo leader && leader.isRunning();
+    /** The shards of a node that has died, or is stopping, are about to move. Only it knows that it still has them. */
+    private boolean hasCoordinator(JournalRow row, Topology topology) {
+        return topology.node(row.leader()) instanceof NodeInfo leader
+                && (leader.id() == broker.nodeId() ? leader.isRunning() : leader.liveness() == NodeInfo.Liveness.LIVE)
+                && !broker.suspects().containsKey(leader.id());
     }
 
-    /** A node that is drained, or that takes long to catch up, must not hold up all listings for as long as that lasts. */
-    private boolean isAwaitedHere(JournalRow row, Topology topology) {
+    /**
+     * While this node was frozen or cut off, the others went on answering for seconds as if it had its shards. Those
+     * clients are still waiting for it, so it refuses until the shards are back or the clients have given up.
+     */
+    private boolean wasTakenFromHere(JournalRow row, Topology topology) {
         return row.awaitsPreferredLeader()
-                && row.preferredLeader() == directory.broker().nodeId()
+                && row.preferredLeader() == broker.nodeId()
                 && topology.node(row.preferredLeader()) instanceof NodeInfo self
-                && self.duty() == NodeInfo.Duty.NORMAL
-                && nanoClock.getAsLong() - lastMoveNanos < CLIENT_TIMEOUT.toNanos();
+                && self.takesWork()
+                && lostNanosByJournal.get(row.id()) instanceof Long lostNanos
+                && nanoClock.getAsLong() - lostNanos < CLIENT_TIMEOUT.toNanos();
+    }
+
+    private boolean isStopping() {
+        return directory.topology().node(broker.nodeId()) instanceof NodeInfo self
+                && self.liveness() == NodeInfo.Liveness.STOPPING;
     }
 }

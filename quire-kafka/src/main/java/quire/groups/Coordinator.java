@@ -131,8 +131,8 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
                 && journal.isOutOfSpace();
     }
 
-    /** The caller's groups in each of this node's shards. It fails rather than leave out one that is changing hands. */
-    CompletableFuture<List<List<ListedGroup>>> list(Caller caller, ListGroupsRequestData request) {
+    /** The caller's groups in this node's shards. It fails rather than leave out one that is changing hands. */
+    CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
         Topic topic = shardTopic();
         Shards running = shards;
         var all = new ArrayList<HostedShard>();
@@ -148,8 +148,8 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
         return Futures.all(
                         all.stream().map(shard -> shard.list(caller, request)).toList())
                 .exceptionallyCompose(_ -> refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
-                .thenCompose(
-                        listed -> confirm(all, Errors.COORDINATOR_NOT_AVAILABLE).thenApply(_ -> listed));
+                .thenCompose(listed -> confirm(all, Errors.COORDINATOR_NOT_AVAILABLE)
+                        .thenApply(_ -> listed.stream().flatMap(List::stream).toList()));
     }
 
     private static CompletableFuture<?> confirm(List<HostedShard> shards, Errors otherwise) {

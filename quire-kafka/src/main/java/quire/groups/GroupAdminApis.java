@@ -52,11 +52,7 @@ final class GroupAdminApis {
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
         return listing.list(() -> coordinator.list(context.caller(), request), context.executor())
-                .thenApplyAsync(
-                        byShard -> new ListGroupsResponseData()
-                                .setGroups(
-                                        byShard.stream().flatMap(List::stream).toList()),
-                        context.executor());
+                .thenApply(groups -> new ListGroupsResponseData().setGroups(groups));
     }
 
     private CompletableFuture<DescribeGroupsResponseData> describe(

@@ -77,7 +77,7 @@ class GroupListingTest {
         groups.loseLeadership();
         nanos.set(CompleteListing.CLIENT_TIMEOUT.toNanos());
 
-        assertThat(listing.list(() -> CompletableFuture.completedFuture("listed"), Runnable::run))
+        assertThat(listing.list(() -> CompletableFuture.completedFuture(List.of()), Runnable::run))
                 .succeedsWithin(Duration.ofSeconds(30));
     }
 
@@ -88,6 +88,47 @@ class GroupListingTest {
         groups.loseLeadership();
 
         assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void norIfItIsStoppingSinceTheClientWouldWaitForItsReturn() {
+        NodeInfo self = Objects.requireNonNull(broker.cluster().topology().node(InMemoryBroker.NODE));
+        broker.change(new Change.PutNode(self.with(NodeInfo.Liveness.STOPPING)));
+        groups.loseLeadership();
+
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void aRestartedNodeAnswersBeforeItsShardsAreBack() {
+        groups.loseLeadership();
+        groups.restart();
+
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void noNodeListsWhileItsConnectionsToACoordinatorAreBroken() {
+        giveShardToOtherNode();
+        listed();
+        broker.suspect(GroupsFixture.OTHER_NODE);
+
+        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    @Test
+    void aNodeListsTheGroupsThatLeaveAndThoseThatArriveJustAfterTheQuestion() {
+        var moments =
+                List.of(List.of("leaves", "stays"), List.of("stays", "arrives")).iterator();
+
+        var listing = CompleteListing.watch(broker, System::nanoTime)
+                .list(
+                        () -> CompletableFuture.completedFuture(moments.next().stream()
+                                .map(id -> new ListGroupsResponseData.ListedGroup().setGroupId(id))
+                                .toList()),
+                        Runnable::run);
+
+        assertThat(listing.join()).extracting("groupId").containsExactlyInAnyOrder("leaves", "stays", "arrives");
     }
 
     @Test

@@ -75,6 +75,12 @@ final class GroupsFixture implements AutoCloseable {
         groups = Groups.start(broker, Groups.EXPIRY_CHECK_INTERVAL, memoryBytes);
     }
 
+    /** As a new process, which leads whatever the metadata gives to this node. */
+    void restart() {
+        groups.close();
+        groups = Groups.start(broker, Groups.EXPIRY_CHECK_INTERVAL, Groups.MEMORY_BYTES);
+    }
+
     GroupStats stats() {
         return groups.stats();
     }

@@ -5,20 +5,21 @@ import static quire.groups.GroupsFixture.TOPIC;
 
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.record.internal.MemoryRecords; import org.apache.kafka.common.record.internal.SimpleRecord; 
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
 import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.junit.jupiter.api.AfterEach;
-import quire.broker.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Broker;
+import quire.broker.Outcome;
 import quire.kafka.InternalTopics;
 import quire.model.Topic;
 

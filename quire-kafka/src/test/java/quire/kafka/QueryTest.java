@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.partitions;
 import static quire.kafka.Requests.write;
+import static quire.kafka.TestServer.await;
 
 import java.util.List;
 import java.util.Map;
@@ -56,6 +57,43 @@ class QueryTest {
         assertThat(topic.partitions()).extracting("partitionIndex").containsExactly(0, 1, 2, 3);
         assertThat(topic.partitions()).extracting("leaderId").containsExactly(1, -1, 1, 1);
         assertThat(topic.partitions().get(1).errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+    }
+
+    /** A client that lists groups asks every node that it was told of, and waits for one that has gone to come back. */
+    @Test
+    void aStoppingNodeIsAdvertisedOnlyUntilItHasPassedOnItsJournals() {
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(1, 2);
+        NodeInfo second = node.broker.cluster().topology().nodes().lastEntry().getValue();
+        node.broker.change(new Change.PutNode(second.with(NodeInfo.Liveness.STOPPING)));
+        client.send(new MetadataRequestData());
+        assertThat(client.receive(MetadataResponseData.class).brokers())
+                .extracting("nodeId")
+                .containsExactly(1, 2);
+
+        node.broker.setLeader(1, InMemoryBroker.NODE);
+        client.send(new MetadataRequestData());
+
+        assertThat(client.receive(MetadataResponseData.class).brokers())
+                .extracting("nodeId")
+                .containsExactly(1);
+    }
+
+    @Test
+    void aClientThatAsksOnlyForTheNodesIsNotToldOfOneThatHasJustDied() {
+        node.broker.addNode(2, 1234);
+        node.broker.setLeader(1, 2);
+        NodeInfo second = node.broker.cluster().topology().nodes().lastEntry().getValue();
+        var verdict = node.broker.suspect(2);
+
+        client.send(new MetadataRequestData());
+        await("the question waits", () -> verdict.getNumberOfDependents() > 0);
+        node.broker.change(new Change.PutNode(second.with(NodeInfo.Liveness.FENCED)));
+        verdict.complete(null);
+
+        assertThat(client.receive(MetadataResponseData.class).brokers())
+                .extracting("nodeId")
+                .containsExactly(1);
     }
 
     @Test

@@ -34,7 +34,8 @@ public final class Footprint {
 
     /** By number, since a record of an unknown type must be indexed too. */
     private static long expansionOf(short type) {
-        if (type == CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER.id() || type == CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT.id()) {
+        if (type == CONSUMER_GROUP_TARGET_ASSIGNMENT_MEMBER.id()
+                || type == CONSUMER_GROUP_CURRENT_MEMBER_ASSIGNMENT.id()) {
             // Four bytes for a partition become boxed numbers in several maps.
             return 14;
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.EndpointType;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
@@ -43,19 +44,34 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
                         (context, request) -> completedFuture(describeQuorum(request, context.version()))));
     }
 
+    /**
+     * The nodes that clients should use. A stopping one is left out once it leads nothing, since a client that asks every
+     * node, as for a listing of groups, would wait for it to come back.
+     */
+    static List<NodeInfo> advertised(Topology topology) {
+        List<NodeInfo> running =
+                topology.nodes().values().stream().filter(NodeInfo::isRunning).toList();
+        List<NodeInfo> useful = running.stream()
+                .filter(node -> node.liveness() != NodeInfo.Liveness.STOPPING
+                        || topology.journals().stream().anyMatch(row -> row.leader() == node.id()))
+                .toList();
+        return useful.isEmpty() ? running : useful;
+    }
+
     /** The node that clients are told is the controller. Any node passes their commands on, so it need only be up. */
-    static int adminNode(Directory directory, Topology topology) {
-        NodeInfo controller = topology.node(directory.broker().controllerId());
-        return controller != null && controller.isRunning()
-                ? controller.id()
-                : directory.broker().nodeId();
+    static int adminNode(Directory directory, List<NodeInfo> advertised) {
+        int self = directory.broker().nodeId();
+        return IntStream.of(directory.broker().controllerId(), self)
+                .filter(id -> advertised.stream().anyMatch(node -> node.id() == id))
+                .findFirst()
+                .orElse(advertised.isEmpty() ? self : advertised.getFirst().id());
     }
 
     private DescribeClusterResponseData describeCluster(DescribeClusterRequestData request) {
         Topology topology = directory.topology();
         var response = new DescribeClusterResponseData()
                 .setClusterId(directory.clusterId())
-                .setControllerId(adminNode(directory, topology));
+                .setControllerId(adminNode(directory, advertised(topology)));
         if (request.endpointType() != EndpointType.BROKER.id()) {
             Errors error = request.endpointType() == EndpointType.CONTROLLER.id()
                     ? Errors.MISMATCHED_ENDPOINT_TYPE

@@ -19,6 +19,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Route;
+import quire.model.JournalRow;
 import quire.model.Topic;
 
 /** One connection's Metadata requests. */
@@ -87,10 +88,9 @@ public final class MetadataApi implements Endpoint {
     private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {
         List<MetadataRequestTopic> wanted = request.topics().stream().distinct().toList();
         if (wanted.stream().allMatch(topic -> find(topic) != null)) {
-            // No sync is needed, so leaders can be learned without a controller. But one that goes meanwhile isn't
-            // known
-            // to be missing: its name may have been given to a new topic.
-            var verdict = directory.verdictOnLeadersOf(() -> wanted.stream().flatMapToInt(this::journalsOf));
+            // No sync is needed, so leaders can be learned without a controller. But a topic that goes meanwhile
+            // isn't known to be missing: its name may have been given to a new one.
+            var verdict = directory.verdictOnLeadersOf(() -> journalsOf(wanted));
             return verdict == null
                     ? reply(exchange, wanted, false)
                     : verdict.thenComposeAsync(
@@ -153,6 +153,13 @@ public final class MetadataApi implements Endpoint {
                 .map(MetadataRequestTopic::name)
                 .filter(directory.caller()::mayName)
                 .toList();
+    }
+
+    /** A client that names no topic wants the nodes, and may be about to ask every one of them. */
+    private IntStream journalsOf(List<MetadataRequestTopic> wanted) {
+        return wanted.isEmpty()
+                ? directory.topology().journals().stream().mapToInt(JournalRow::id)
+                : wanted.stream().flatMapToInt(this::journalsOf);
     }
 
     private IntStream journalsOf(MetadataRequestTopic wanted) {

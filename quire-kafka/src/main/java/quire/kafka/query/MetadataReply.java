@@ -34,16 +34,15 @@ final class MetadataReply {
     /** The topics must have been read from the catalog already, so that the topology has all their journals. */
     MetadataReply(Directory directory) {
         topology = directory.topology();
-        response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, topology));
-        for (NodeInfo node : topology.nodes().values()) {
-            if (node.isRunning()) {
-                response.brokers()
-                        .add(new MetadataResponseBroker()
-                                .setNodeId(node.id())
-                                .setHost(node.address().host())
-                                .setPort(node.address().port())
-                                .setRack(Directory.rackOf(node)));
-            }
+        List<NodeInfo> nodes = ClusterApis.advertised(topology);
+        response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, nodes));
+        for (NodeInfo node : nodes) {
+            response.brokers()
+                    .add(new MetadataResponseBroker()
+                            .setNodeId(node.id())
+                            .setHost(node.address().host())
+                            .setPort(node.address().port())
+                            .setRack(Directory.rackOf(node)));
         }
     }
 

@@ -1,0 +1,1 @@
+# A review of groups, admin calls and tenants
