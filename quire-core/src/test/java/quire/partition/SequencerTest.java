@@ -83,6 +83,22 @@ class SequencerTest {
     }
 
     @Test
+    void everyForgottenProducerMayGoOnAlsoAfterACheckpointButNoLaterOne() {
+        send(5, 0, 0, 1);
+        send(9, 0, 0, 1);
+        send(2, 0, 0, 1);
+        expireAllProducers();
+
+        for (JournalState held : new JournalState[] {state, JournalState.decode(state.encode())}) {
+            Sequencer next = new Sequencer(held, turnedAway);
+            for (long producer : new long[] {2, 5, 9}) {
+                assertThat(next.judge(ORDERS, batch(producer, 0, 1, 1), 0)).isEqualTo(new Fresh(3));
+            }
+            assertThat(next.judge(ORDERS, batch(10, 0, 1, 1), 0)).isEqualTo(Refusal.OUT_OF_ORDER);
+        }
+    }
+
+    @Test
     void aForgottenProducerCannotOvertakeItsOwnRefusedBatch() {
         send(1, 0, 0, 3);
         expireAllProducers();

@@ -70,13 +70,17 @@ final class Invariants {
                         && (row.epoch() > before.epoch() || (row.epoch() == before.epoch() && sameLeader)));
     }
 
-    private static boolean isWellFormed(JournalRow row, Topology topology) {
+    private boolean isWellFormed(JournalRow row, Topology topology) {
         Set<Integer> members = row.inSync().stream().map(Member::node).collect(Collectors.toSet());
         int copies = JournalRow.COPIES + (row.leaving() == JournalRow.NOBODY ? 0 : 1);
+        boolean hasRightCount = row.isUnverified()
+                ? cluster.consensus.hasLostCommits() && row.replicas().size() >= JournalRow.COPIES
+                : row.replicas().size() == copies;
         return members.size() == row.inSync().size()
                 && members.size() >= JournalRow.MIN_COPIES
                 && row.replicas().containsAll(members)
-                && (Set.copyOf(row.replicas()).size() == copies || row.isUnverified())
+                && Set.copyOf(row.replicas()).size() == row.replicas().size()
+                && hasRightCount
                 && topology.nodes().keySet().containsAll(row.replicas())
                 && (!row.hasLeader() || members.contains(row.leader()));
     }

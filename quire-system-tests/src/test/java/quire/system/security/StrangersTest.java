@@ -53,10 +53,11 @@ class StrangersTest {
         Directories.delete(dir);
     }
 
-    @Test
-    void silentStrangersFromManyAddressesKeepNobodyFromLoggingIn() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {70, 250})
+    void silentStrangersFromManyAddressesKeepNobodyFromLoggingIn(int addresses) throws Exception {
         ClientLogin login = cluster.operator();
-        List<Socket> strangers = connect(port, 2500);
+        List<Socket> strangers = connect(port, 2500, addresses);
         try (SSLSocket client = secured("TLSv1.3")) {
             logIn(client, login);
         } finally {
@@ -67,7 +68,7 @@ class StrangersTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
     void onEveryPortStrangersGiveWayToEachOtherBeforeTheirTimeIsUp(int offset) throws Exception {
-        List<Socket> strangers = connect(port + offset, offset == 0 ? 2500 : 800);
+        List<Socket> strangers = connect(port + offset, offset == 0 ? 2500 : 800, 250);
         try {
             Await.until("a hundred have been closed", PATIENCE, () -> {
                 for (Socket stranger : strangers) {
@@ -168,10 +169,10 @@ class StrangersTest {
         }
     }
 
-    private static List<Socket> connect(int port, int count) throws IOException {
+    private static List<Socket> connect(int port, int count, int addresses) throws IOException {
         List<Socket> sockets = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            var channel = SocketChannel.open().bind(new InetSocketAddress("127.1.0." + (1 + i % 250), 0));
+            var channel = SocketChannel.open().bind(new InetSocketAddress("127.1.0." + (1 + i % addresses), 0));
             sockets.add(channel.socket());
             channel.connect(new InetSocketAddress("127.0.0.1", port));
             channel.configureBlocking(false);
