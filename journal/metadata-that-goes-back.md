@@ -35,6 +35,7 @@ failover looked like a deletion and had every node sweep its disk. The name of a
 ## Going on
 The old table is wrong about who is in sync, and perhaps about who holds each journal. Trusting it would have had the real
 holders drop their replicas. So every node with a log is a replica until the logs have been compared, and the three longest stay.
+At first any two logs were enough to compare, which [lost messages](reviewing-recovery.md) when both were on nodes that the journal had left.
 
 A running node on the lost history exits rather than take the new metadata in place. Topics would have had to shrink and
 return from the dead under the group coordinator and open fetches, for a case that a restart already handles.

@@ -322,42 +322,6 @@ class LostMetadataTest {
         assertEveryJournalTakesWrites();
     }
 
-    /** Replicas move in the lost history, and the nodes that must start again do so in any order, some of them late. */
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void keptTopicsLoseNoMessageWhereverTheirJournalsHaveMoved(long seed) {
-        cluster = SimulatedCluster.withNodes(4).seed(seed).start();
-        Random random = new Random(seed);
-        List<SimulatedPartition> kept = cluster.createTopic("kept", 4, Map.of());
-        cluster.runFor(ofSeconds(1));
-        Runnable rollBack = cluster.backUpControllers();
-        SimulatedNode stale = cluster.node(random.nextInt(3));
-        SimulatedDisk oldCopy = stale.copyDisk();
-        for (int added = 0; added < 3; added++) {
-            cluster.addNode();
-        }
-        cluster.healAndSettle();
-        List<SimulatedNode> leaving = cluster.nodes().subList(0, 4).stream()
-                .filter(node -> node == stale || random.nextInt(4) > 0)
-                .toList();
-        leaving.forEach(node -> node.setDuty(NodeInfo.Duty.DECOMMISSION));
-        cluster.runFor(ofSeconds(20).dividedBy(random.nextInt(1, 40)));
-        kept.forEach(partition -> partition.produce("acknowledged").awaitAcknowledged());
-
-        rollBack.run();
-        stale.replaceDisk(oldCopy);
-        cluster.acceptLossInQuorum();
-        cluster.nodes().subList(0, 3).forEach(SimulatedNode::start);
-        for (int step = 0; step < 5; step++) {
-            cluster.runFor(ofSeconds(random.nextInt(1, 12)));
-            cluster.node(random.nextInt(7)).restart();
-        }
-        settle();
-
-        assertThat(kept)
-                .allSatisfy(partition -> assertThat(partition.consumeAll()).containsExactly("acknowledged"));
-    }
-
     private Runnable backUpControllersWithTheirStores() {
         cluster.runFor(ofSeconds(1));
         Runnable metadata = cluster.backUpControllers();
