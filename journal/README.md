@@ -88,6 +88,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [review-of-groups](review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
 - [independent-review](independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
 - [hostile-tenant-review](hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
+- [reviewing-recovery](reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
 - [differential-test](differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
 
 ## Bugs that tests found
