@@ -16,7 +16,9 @@ Somebody who had written none of it reviewed the handling of lost metadata, epoc
 
 ## Runs
 
-RUNS
+Before the fixes, `bin/faults --thorough` ran each of the 41 kinds once, on a machine that was busy with other work. It took
+two campaigns, since nftables was missing at first. Every promise was kept over 714,239 acknowledged writes and 116,932
+look-ups by time. The longest stall was 3.6 s, and no controller halted.
 
 The drills followed the runbook on real nodes, under the recorder's load.
 
@@ -27,7 +29,9 @@ The drills followed the runbook on real nodes, under the recorder's load.
 - After the first fix below, three nodes became six, every journal moved to the new ones, and the old three went back to a
   backup. Loss was accepted, and the new nodes were started again only after 15 s. The recorder waited for the forgotten
   topics until its last reads timed out, so the checker reported nearly every write as lost. We read the topics that were
-  kept from the same disks, and compared them with the history. MOVED
+  kept from the same disks, and compared them with the history. All 80,712 were there. In a second run we
+  made the forgotten topics again, so that the recorder could finish. Without them, and without the topic that it keeps
+  deleting, every promise was kept over 74,174 writes.
 
 ## What was found
 
