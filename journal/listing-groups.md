@@ -44,6 +44,12 @@ and the Java client waits for every node that it was told of. So a stopping node
 Metadata request that names no topic waits for the verdict on a node that has just died. The longest listing in the same
 rolling restart then took 1.1 s, and none lacked a group.
 
+One listing on a secure cluster then did lack groups. It was under way when a node was killed, and waited for its return.
+Reading the code showed a gap: a look waits for the dead node to confirm it, so it lasts through the failover, and the check
+that ends it asked only whether each shard had a coordinator by then. It now starts again if any shard has moved. We couldn't
+tell whether that was the cause, or whether the others had answered just before the kill. The third fix covered both, so the
+second is the price of prompt listings.
+
 **What remains.** A listing can miss a shard that is handed over if its requests reach the giver and the receiver more than
 about 200 ms apart. It can miss those of a node that fails without the others noticing at once, as in a power cut or in the
 instant between two answers, if that node is restarted while the client still waits for it. The same goes for a second node

@@ -3,6 +3,7 @@ package quire.groups;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.Broker;
@@ -95,10 +95,11 @@ final class CompleteListing implements Broker.Listener {
                 .sync()
                 .thenComposeAsync(
                         synced -> {
-                            if (!synced || !areShardsInPlace()) {
+                            if (!synced) {
                                 throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
                             }
-                            return listOwnShards.get().thenApply(this::unlessAShardHasLeft);
+                            List<Integer> epochs = epochsOfShards();
+                            return listOwnShards.get().thenApply(listed -> unlessAShardHasMoved(epochs, listed));
                         },
                         executor)
                 .exceptionallyComposeAsync(
@@ -108,21 +109,27 @@ final class CompleteListing implements Broker.Listener {
                         CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, executor));
     }
 
-    /** One may have gone between the check and the listing. */
-    private <T> T unlessAShardHasLeft(T listed) {
-        if (!areShardsInPlace()) {
+    /** A look can take as long as a failover, since it waits for a follower that has died. */
+    private <T> T unlessAShardHasMoved(List<Integer> epochsBefore, T listed) {
+        if (!epochsOfShards().equals(epochsBefore)) {
             throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
         }
         return listed;
     }
 
-    private boolean areShardsInPlace() {
+    /** Throws unless every shard is in place. */
+    private List<Integer> epochsOfShards() {
         Topic shards = directory.catalog().topic(InternalTopics.GROUPS);
         Topology topology = directory.topology();
-        return shards == null
-                || IntStream.range(0, shards.partitionCount())
-                        .mapToObj(shard -> topology.journal(shards.journalOf(shard)))
-                        .allMatch(row -> hasCoordinator(row, topology) && !wasTakenFromHere(row, topology));
+        List<Integer> epochs = new ArrayList<>();
+        for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
+            JournalRow row = topology.journal(shards.journalOf(shard));
+            if (!hasCoordinator(row, topology) || wasTakenFromHere(row, topology)) {
+                throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+            }
+            epochs.add(row.epoch());
+        }
+        return epochs;
     }
 
     /** The shards of a node that has died, or is stopping, are about to move. Only it knows that it still has them. */

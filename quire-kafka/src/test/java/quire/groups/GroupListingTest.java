@@ -131,6 +131,26 @@ class GroupListingTest {
         assertThat(listing.join()).extracting("groupId").containsExactlyInAnyOrder("leaves", "stays", "arrives");
     }
 
+    /** Its confirmation waits for a follower that has just died, which is just when that one's shards arrive. */
+    @Test
+    void aNodeLooksAgainIfAShardArrivesDuringItsLastLook() {
+        giveShardToOtherNode();
+        AtomicLong looks = new AtomicLong();
+
+        var listing = CompleteListing.watch(broker, () -> 0)
+                .list(
+                        () -> {
+                            if (looks.incrementAndGet() == 2) {
+                                groups.regainLeadership();
+                            }
+                            var arrived = new ListGroupsResponseData.ListedGroup().setGroupId(GROUP);
+                            return CompletableFuture.completedFuture(looks.get() > 2 ? List.of(arrived) : List.of());
+                        },
+                        task -> Thread.ofVirtual().start(task));
+
+        assertThat(listing.join()).extracting("groupId").containsExactly(GROUP);
+    }
+
     @Test
     void aNodeThatHearsNoControllerListsNothing() {
         listed();
