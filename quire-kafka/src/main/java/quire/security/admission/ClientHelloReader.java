@@ -20,8 +20,9 @@ final class ClientHelloReader extends ByteToMessageDecoder {
 
     private final Runnable onHello;
     private int reads;
+    private boolean hasHello;
 
-    /** @param onHello adds the handlers that get all the bytes, the hello's included */
+    /** @param onHello sees to it that this is removed, which passes on all the bytes, the hello's included */
     ClientHelloReader(Runnable onHello) {
         this.onHello = onHello;
     }
@@ -30,11 +31,11 @@ final class ClientHelloReader extends ByteToMessageDecoder {
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) throws SSLException {
         if (!context.channel().isActive()) {
             in.clear();
-        } else if (isWhole(in.slice())) {
+        } else if (!hasHello && isWhole(in.slice())) {
+            hasHello = true;
             onHello.run();
-            context.pipeline().remove(this);
-        } else if (++reads > MAX_PIECES) {
-            throw new SSLException("a hello in too many pieces");
+        } else if (++reads > MAX_PIECES || in.readableBytes() > 2 * MAX_HELLO_BYTES) {
+            throw new SSLException("a hello in too many pieces, or too much after it");
         }
     }
 

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import javax.net.ssl.SSLEngine;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -27,9 +28,6 @@ import quire.security.Tls;
  * faster than the port's {@link FairWorkers} can do handshakes.
  */
 public final class GuardedPort implements AutoCloseable {
-    /** The kernel lowers it to net.core.somaxconn. */
-    private static final int ACCEPT_BACKLOG = 16_384;
-
     private static final int CLOSE_MILLIS = 200;
 
     /** The protocol behind a port. */
@@ -52,7 +50,7 @@ public final class GuardedPort implements AutoCloseable {
     private final Places<Stranger> silent;
     private final Places<Stranger> loggingIn;
     private final FairWorkers workers;
-    private final Channel listener;
+    private final Listeners listeners = new Listeners();
 
     /**
      * Blocks, so not for the serving loops' own threads.
@@ -73,10 +71,9 @@ public final class GuardedPort implements AutoCloseable {
         loggingIn = new Places<>(kind.places());
         workers = new FairWorkers("logins-" + name, kind.workerThreads());
         accepting = tls == null ? serving : newLoop("accept-" + name);
-        ChannelFuture bound = new ServerBootstrap()
+        ServerBootstrap bootstrap = new ServerBootstrap()
                 .group(accepting)
                 .channel(Transport.BEST.listening())
-                .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
@@ -84,14 +81,12 @@ public final class GuardedPort implements AutoCloseable {
                     protected void initChannel(SocketChannel channel) {
                         accept(channel);
                     }
-                })
-                .bind(address)
-                .awaitUninterruptibly();
-        listener = bound.channel();
-        if (!bound.isSuccess()) {
+                });
+        try {
+            listeners.bind(bootstrap, address);
+        } catch (IOException e) {
             close();
-            throw new IOException(
-                    Objects.requireNonNullElse(bound.cause().getMessage(), "no such address"), bound.cause());
+            throw e;
         }
     }
 
@@ -101,7 +96,7 @@ public final class GuardedPort implements AutoCloseable {
     }
 
     public int number() {
-        return ((InetSocketAddress) listener.localAddress()).getPort();
+        return listeners.port();
     }
 
     private void accept(SocketChannel channel) {
@@ -116,14 +111,34 @@ public final class GuardedPort implements AutoCloseable {
             service.serve(channel);
         } else {
             channel.config().setRecvByteBufAllocator(new ReplaceableReadSizes());
-            channel.pipeline().addLast(new ClientHelloReader(() -> shakeHands(channel, stranger, secure)));
+            channel.pipeline().addLast(new ClientHelloReader(() -> onHello(channel, stranger, secure)));
             stranger.moveTo(silent);
         }
     }
 
-    private void shakeHands(SocketChannel channel, Stranger stranger, Tls secure) {
+    /**
+     * Beginning and ending TLS costs the loop several times what accepting does, and a slow loop leaves everybody in the
+     * kernel's queue. So a hello from an address that has only failed first waits for a worker, and the worker waits
+     * for the loop, which thus begins few of them between its rounds of accepting.
+     */
+    private void onHello(SocketChannel channel, Stranger stranger, Tls secure) {
+        if (!stranger.hasOnlyFailed()) {
+            shakeHands(channel, stranger, kind.newEngine(secure));
+            return;
+        }
+        stranger.moveTo(silent);
+        stranger.work(() -> {
+            SSLEngine engine = kind.newEngine(secure);
+            return channel.eventLoop().submit(() -> shakeHands(channel, stranger, engine)).awaitUninterruptibly();
+        });
+    }
+
+    private void shakeHands(SocketChannel channel, Stranger stranger, SSLEngine engine) {
+        if (!channel.isActive()) {
+            return;
+        }
         stranger.moveTo(loggingIn);
-        TlsHandler handler = TlsHandler.accepting(kind.newEngine(secure), kind, stranger);
+        TlsHandler handler = TlsHandler.accepting(engine, kind, stranger);
         var handover = new Handover();
         channel.pipeline().addLast(handler, handover);
         handler.handshakeFuture().addListener(handshake -> {
@@ -131,14 +146,13 @@ public final class GuardedPort implements AutoCloseable {
                 handover.begin(channel, serving, service);
             }
         });
+        channel.pipeline().remove(ClientHelloReader.class);
     }
 
     /** Connections that have reached the serving loops stay open. Blocks briefly. */
     @Override
     public void close() {
-        if (listener.isRegistered()) {
-            listener.close().awaitUninterruptibly(CLOSE_MILLIS);
-        }
+        listeners.close(CLOSE_MILLIS);
         workers.close();
         if (accepting != serving) {
             accepting.shutdownGracefully(0, CLOSE_MILLIS, TimeUnit.MILLISECONDS).awaitUninterruptibly(CLOSE_MILLIS);

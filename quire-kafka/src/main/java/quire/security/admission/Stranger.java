@@ -63,6 +63,10 @@ public final class Stranger {
         return result;
     }
 
+    boolean hasOnlyFailed() {
+        return origin.reputation() == Origin.Reputation.HAS_ONLY_FAILED;
+    }
+
     boolean isRecognised() {
         return recognised;
     }
