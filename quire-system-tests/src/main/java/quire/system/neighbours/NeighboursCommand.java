@@ -33,7 +33,7 @@ public final class NeighboursCommand implements Callable<Integer> {
             description = "The cases to run, if not all: ${COMPLETION-CANDIDATES}.")
     List<String> labels = new ArrayList<>();
 
-    @Option(names = "--seconds", description = "How long a case is measured. Two of them take longer, up to 30 s.")
+    @Option(names = "--seconds", description = "How long a case is measured. Three of them take longer, up to 30 s.")
     int seconds = 10;
 
     @Option(

@@ -24,7 +24,7 @@ public enum Attack {
     HALF_SENT_REQUESTS(180),
     UNREAD_REPLIES(180),
     MANY_PARTITIONS(24),
-    MANY_MEMBERS(10_000),
+    MANY_MEMBERS(125_000),
     INFLATING_BATCHES(12),
     ABANDONED_SEARCHES(24),
     ABSENT_GROUP_DELETIONS(12),
@@ -56,7 +56,7 @@ public enum Attack {
     public int lengths() {
         return switch (this) {
             case GENERATED -> 3;
-            case FILLING_DISKS -> 2;
+            case MANY_MEMBERS, FILLING_DISKS -> 2;
             default -> 1;
         };
     }
@@ -65,7 +65,8 @@ public enum Attack {
     public boolean isShownBy(Map<String, Long> tally) {
         return tally.getOrDefault(AttackProcess.SENT, 0L) >= leastSent
                 && switch (this) {
-                    case NONE, WAITING_JOINS, UNREAD_REPLIES, ABANDONED_SEARCHES -> true;
+                    case NONE, WAITING_JOINS, UNREAD_REPLIES -> true;
+case ABANDONED_SEARCHES, INFLATING_BATCHES, LARGE_OFFSET_METADATA -> tally.containsKey(Attacker.SERVED);
                     case FILLING_DISKS -> tally.containsKey(Errors.KAFKA_STORAGE_ERROR.name());
                     default ->
                         tally.entrySet().stream()
@@ -126,6 +127,5 @@ public enum Attack {
         attacker.atStart(() -> tenant.start(misdeeds, 128));
         attacker.count(AttackProcess.SENT, tenant::done);
         attacker.count("answered", tenant::answered);
-        System.err.println(misdeeds.size() + " misdeeds");
     }
 }

@@ -13,12 +13,13 @@ import org.apache.kafka.common.protocol.Errors;
 import quire.system.Await;
 import quire.system.neighbours.wire.Dialler;
 import quire.system.neighbours.wire.Frame;
-import quire.system.neighbours.wire.Refusal;
 import quire.system.neighbours.wire.RoutingClient;
 import quire.system.neighbours.wire.TenantConnection;
 
 /** What an attack is made with: a tenant's connections, loops that wait for the signal to start, and a tally of it all. */
 final class Attacker {
+    static final String SERVED = "served";
+
     private static final Duration AFTER_FAILURE = Duration.ofMillis(10);
 
     final Dialler dialler;
@@ -93,9 +94,17 @@ final class Attacker {
     }
 
     void ask(TenantConnection connection, Frame frame) throws IOException {
-        send(connection, frame.bytes());
-        Errors error = Refusal.errorIn(connection.receive(frame));
-        count(error == Errors.NONE ? "served" : error.name());
+        ask(connection, List.of(frame));
+    }
+
+    /** Sends them all before it reads a reply. One reply counts toward each outcome that it holds. */
+    void ask(TenantConnection connection, List<Frame> frames) throws IOException {
+        for (Frame frame : frames) {
+            send(connection, frame.bytes());
+        }
+        for (Frame frame : frames) {
+            connection.receive(frame).errorCounts().keySet().forEach(error -> count(error == Errors.NONE ? SERVED : error.name()));
+        }
     }
 
     void count(String outcome) {

@@ -65,7 +65,7 @@ final class DataAttacks {
             store(attacker, partition, batch);
         }
         Frame search = Requests.listOffsets(
-                attacker.topic, IntStream.range(0, 10 * PARTITIONS).map(i -> i % PARTITIONS), time);
+                attacker.topic, IntStream.range(0, PARTITIONS), time);
         for (int i = 0; i < 24; i++) {
             int port = attacker.dialler.port(i);
             attacker.loop(() -> {

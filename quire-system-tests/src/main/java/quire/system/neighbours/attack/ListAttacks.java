@@ -20,9 +20,11 @@ final class ListAttacks {
     static void repeatedTopicProduce(Attacker attacker, int times) throws IOException {
         attacker.createTopic(1000);
         byte[] topic = attacker.topic.getBytes(UTF_8);
-        ByteBuffer body = ByteBuffer.allocate(12 + times * (6 + topic.length));
+        ByteBuffer body = ByteBuffer.allocate(20 + times * (6 + topic.length));
         body.putShort((short) -1).putShort((short) -1).putInt(10_000).putInt(times);
-        for (int i = 0; i < times; i++) {
+        // Only a partition can carry an error, so the first has one.
+        body.putShort((short) topic.length).put(topic).putInt(1).putInt(0).putInt(0);
+        for (int i = 1; i < times; i++) {
             body.putShort((short) topic.length).put(topic).putInt(0);
         }
         repeat(attacker, 4, Frame.of(ApiKeys.PRODUCE, 3, body.flip()));
@@ -71,7 +73,10 @@ final class ListAttacks {
         repeat(attacker, 2, Frame.of(produce, 3));
         repeat(attacker, 2, Requests.fetch(attacker.topic, IntStream.range(0, partitions), 0, 1 << 20));
         repeat(attacker, 2, Requests.listOffsets(attacker.topic, IntStream.range(0, partitions), -1));
-        repeat(attacker, 2, Requests.fetchOffsets(attacker.name("g"), attacker.topic, IntStream.range(0, partitions)));
+        for (String group : GroupAttacks.groupsOnEachNode(attacker, 2)) {
+Frame fetch = Requests.fetchOffsets(group, attacker.topic, IntStream.range(0, partitions));
+attacker.repeat(attacker.client.coordinator(group), connection -> attacker.ask(connection, fetch));
+}
     }
 
     private static void repeat(Attacker attacker, int connections, Frame frame) {

@@ -1,5 +1,6 @@
 package quire.system.neighbours.quiet;
 
+
 /** What the quiet tenant does, how often, and the p99 that it is promised. */
 public enum Operation {
     WRITE("write", 100, 100),

@@ -1,7 +1,6 @@
 package quire.system.neighbours.wire;
 
 import java.io.IOException;
-import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 
@@ -22,17 +21,10 @@ public final class Refusal extends IOException {
         }
     }
 
-    public static void check(AbstractResponse reply) throws Refusal {
-        check(errorIn(reply).code());
-    }
-
-    /** The commonest error in the reply, if it has any. */
-    public static Errors errorIn(AbstractResponse reply) {
-        return reply.errorCounts().entrySet().stream()
-                .filter(each -> each.getKey() != Errors.NONE)
-                .max(Map.Entry.comparingByValue())
-                .map(Map.Entry::getKey)
-                .orElse(Errors.NONE);
+    static void check(AbstractResponse reply) throws Refusal {
+        for (Errors error : reply.errorCounts().keySet()) {
+            check(error.code());
+        }
     }
 
     /** Whether it only says to ask another node. */
