@@ -107,6 +107,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [screening-requests](screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
 - [shares-of-the-front-end](shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
 - [bounding-strangers](bounding-strangers.md): one guard for four ports, and a TLS record that held an event loop for a quarter of a second
+- [a-quiet-tenant-beside-each-attack](a-quiet-tenant-beside-each-attack.md): three of our own safeguards made the quiet tenant wait
 - [checking-credentials](checking-credentials.md): operators fail closed, certificates fail to the old ones
 - [untangling-the-broker](untangling-the-broker.md): what replaced the shared context, and how equal traces showed that behaviour stayed
 - [formats-that-can-evolve](formats-that-can-evolve.md): structures that grow at the end, measured against protobuf

@@ -25,7 +25,7 @@ final class FairWorkers implements AutoCloseable {
         this.unstartedThreads = threads;
     }
 
-    /** Cancelling the result takes the work out of the queue, which is thus no longer than there are connections. */
+    /** Completing the result takes the work out of the queue, which is thus no longer than there are connections. */
     <T> CompletableFuture<T> submit(Origin origin, boolean underWay, Supplier<T> work) {
         var line = new Line(origin.reputation(), underWay);
         var result = new CompletableFuture<T>();

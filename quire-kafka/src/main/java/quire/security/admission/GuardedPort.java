@@ -1,20 +1,17 @@
 package quire.security.admission;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import javax.net.ssl.SSLEngine;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import quire.pacing.Transport;
 import quire.security.Tls;
@@ -129,7 +126,9 @@ public final class GuardedPort implements AutoCloseable {
         stranger.moveTo(silent);
         stranger.work(() -> {
             SSLEngine engine = kind.newEngine(secure);
-            return channel.eventLoop().submit(() -> shakeHands(channel, stranger, engine)).awaitUninterruptibly();
+            return channel.eventLoop()
+                    .submit(() -> shakeHands(channel, stranger, engine))
+                    .awaitUninterruptibly();
         });
     }
 

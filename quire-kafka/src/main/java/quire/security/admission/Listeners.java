@@ -3,8 +3,8 @@ package quire.security.admission;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.NetUtil;
 import java.io.IOException;
@@ -28,7 +28,8 @@ final class Listeners {
 
     /** @throws IOException with the reason alone, if the port can't be had */
     void bind(ServerBootstrap bootstrap, InetSocketAddress address) throws IOException {
-        // The first doesn't offer to share until it has the port, so a port that another process holds is still refused.
+        // The first doesn't offer to share until it has the port, so a port that another process holds is still
+        // refused.
         Channel first = listen(bootstrap.option(ChannelOption.SO_BACKLOG, BACKLOG), address);
         int wanted = Math.min(Math.ceilDiv(BACKLOG, Math.max(1, NetUtil.SOMAXCONN)), MOST_SOCKETS);
         if (wanted > 1 && first instanceof EpollServerSocketChannel) {
@@ -55,6 +56,10 @@ final class Listeners {
     }
 
     void close(int waitMillis) {
-        sockets.stream().filter(Channel::isRegistered).map(Channel::close).toList().forEach(closing -> closing.awaitUninterruptibly(waitMillis));
+        sockets.stream()
+                .filter(Channel::isRegistered)
+                .map(Channel::close)
+                .toList()
+                .forEach(closing -> closing.awaitUninterruptibly(waitMillis));
     }
 }

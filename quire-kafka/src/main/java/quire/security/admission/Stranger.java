@@ -5,7 +5,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.AttributeKey;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class Stranger {
     private static final AttributeKey<Stranger> KEY = AttributeKey.valueOf(Stranger.class.getName());
     private static final int SECONDS_TO_LOG_IN = 10;
+    /** Cancelling would make two stack traces for each connection of a flood. */
+    @SuppressWarnings("StaticAssignmentOfThrowable")
+    private static final CompletionException GONE = new CompletionException(new CancellationException());
 
     private final Channel channel;
     private final Origin origin;
@@ -25,7 +30,7 @@ public final class Stranger {
     private final FairWorkers workers;
     private final Future<?> deadline;
     private @Nullable Places<Stranger> places;
-    private @Nullable Future<?> lastWork;
+    private @Nullable CompletableFuture<?> lastWork;
     private boolean recognised;
 
     Stranger(SocketChannel channel, Reputations reputations, FairWorkers workers) {
@@ -58,7 +63,7 @@ public final class Stranger {
         CompletableFuture<T> result = workers.submit(origin, lastWork != null, work);
         lastWork = result;
         if (!channel.isOpen()) {
-            result.cancel(false);
+            result.completeExceptionally(GONE);
         }
         return result;
     }
@@ -100,7 +105,7 @@ public final class Stranger {
             reputations.record(origin, false);
         }
         if (lastWork != null) {
-            lastWork.cancel(false);
+            lastWork.completeExceptionally(GONE);
         }
     }
 }

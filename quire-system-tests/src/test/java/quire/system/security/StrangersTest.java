@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
@@ -62,6 +63,21 @@ class StrangersTest {
             logIn(client, login);
         } finally {
             close(strangers);
+        }
+    }
+
+    @Test
+    void anAddressThatHasOnlyFailedCanStillLogIn() throws Exception {
+        InetAddress source = InetAddress.getByName("127.99.0.1");
+        try (Socket failure = new Socket("127.0.0.1", port, source, 0)) {
+            failure.getOutputStream().write(new byte[100]);
+            failure.getInputStream().readAllBytes();
+        }
+
+        var tls = Pem.trusting(Files.readString(cluster.authorities())).getSocketFactory();
+        try (var client = (SSLSocket) tls.createSocket("127.0.0.1", port, source, 0)) {
+            client.setSoTimeout((int) PATIENCE.toMillis());
+            logIn(client, cluster.operator());
         }
     }
 

@@ -66,7 +66,8 @@ public enum Attack {
         return tally.getOrDefault(AttackProcess.SENT, 0L) >= leastSent
                 && switch (this) {
                     case NONE, WAITING_JOINS, UNREAD_REPLIES -> true;
-case ABANDONED_SEARCHES, INFLATING_BATCHES, LARGE_OFFSET_METADATA -> tally.containsKey(Attacker.SERVED);
+                    case ABANDONED_SEARCHES, INFLATING_BATCHES, LARGE_OFFSET_METADATA ->
+                        tally.containsKey(Attacker.SERVED);
                     case FILLING_DISKS -> tally.containsKey(Errors.KAFKA_STORAGE_ERROR.name());
                     default ->
                         tally.entrySet().stream()

@@ -103,7 +103,11 @@ final class Attacker {
             send(connection, frame.bytes());
         }
         for (Frame frame : frames) {
-            connection.receive(frame).errorCounts().keySet().forEach(error -> count(error == Errors.NONE ? SERVED : error.name()));
+            connection
+                    .receive(frame)
+                    .errorCounts()
+                    .keySet()
+                    .forEach(error -> count(error == Errors.NONE ? SERVED : error.name()));
         }
     }
 

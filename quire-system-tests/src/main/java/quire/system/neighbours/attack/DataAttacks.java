@@ -64,8 +64,7 @@ final class DataAttacks {
         for (int partition = 0; partition < PARTITIONS; partition++) {
             store(attacker, partition, batch);
         }
-        Frame search = Requests.listOffsets(
-                attacker.topic, IntStream.range(0, PARTITIONS), time);
+        Frame search = Requests.listOffsets(attacker.topic, IntStream.range(0, PARTITIONS), time);
         for (int i = 0; i < 24; i++) {
             int port = attacker.dialler.port(i);
             attacker.loop(() -> {

@@ -110,15 +110,28 @@ final class GroupAttacks {
         for (String group : groupsOnEachNode(attacker, 8)) {
             List<Frame> joins = Collections.nCopies(BURST, join(group + "-classic", 5, 100));
             for (int i = 0; i < 4; i++) {
-            attacker.repeat(attacker.client.coordinator(group), connection -> attacker.ask(connection, Stream.generate(() -> firstHeartbeat(group, attacker.topic)).limit(BURST).toList()));
-            attacker.repeat(attacker.client.coordinator(group + "-classic"), connection -> attacker.ask(connection, joins));
+                attacker.repeat(
+                        attacker.client.coordinator(group),
+                        connection -> attacker.ask(
+                                connection,
+                                Stream.generate(() -> firstHeartbeat(group, attacker.topic))
+                                        .limit(BURST)
+                                        .toList()));
+                attacker.repeat(
+                        attacker.client.coordinator(group + "-classic"), connection -> attacker.ask(connection, joins));
             }
         }
     }
 
     private static Frame firstHeartbeat(String group, String topic) {
-        return Frame.of(new ConsumerGroupHeartbeatRequestData().setGroupId(group).setMemberId(UUID.randomUUID().toString())
-                            .setRebalanceTimeoutMs(FIVE_MINUTES).setSubscribedTopicNames(List.of(topic)).setTopicPartitions(List.of()), 1);
+        return Frame.of(
+                new ConsumerGroupHeartbeatRequestData()
+                        .setGroupId(group)
+                        .setMemberId(UUID.randomUUID().toString())
+                        .setRebalanceTimeoutMs(FIVE_MINUTES)
+                        .setSubscribedTopicNames(List.of(topic))
+                        .setTopicPartitions(List.of()),
+                1);
     }
 
     static void absentGroupDeletions(Attacker attacker) {

@@ -74,9 +74,9 @@ final class ListAttacks {
         repeat(attacker, 2, Requests.fetch(attacker.topic, IntStream.range(0, partitions), 0, 1 << 20));
         repeat(attacker, 2, Requests.listOffsets(attacker.topic, IntStream.range(0, partitions), -1));
         for (String group : GroupAttacks.groupsOnEachNode(attacker, 2)) {
-Frame fetch = Requests.fetchOffsets(group, attacker.topic, IntStream.range(0, partitions));
-attacker.repeat(attacker.client.coordinator(group), connection -> attacker.ask(connection, fetch));
-}
+            Frame fetch = Requests.fetchOffsets(group, attacker.topic, IntStream.range(0, partitions));
+            attacker.repeat(attacker.client.coordinator(group), connection -> attacker.ask(connection, fetch));
+        }
     }
 
     private static void repeat(Attacker attacker, int connections, Frame frame) {

@@ -1,6 +1,5 @@
 package quire.system.neighbours.quiet;
 
-
 /** What the quiet tenant does, how often, and the p99 that it is promised. */
 public enum Operation {
     WRITE("write", 100, 100),

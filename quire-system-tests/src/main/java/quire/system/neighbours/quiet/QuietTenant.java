@@ -14,6 +14,8 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.requests.AbstractResponse;
 import quire.system.Await;
 import quire.system.neighbours.wire.Dialler;
 import quire.system.neighbours.wire.Frame;
@@ -58,6 +61,8 @@ public final class QuietTenant implements AutoCloseable {
     public QuietTenant(Dialler dialler) throws IOException {
         this.dialler = dialler;
         prefix = dialler.login().name() + ".";
+        // Each takes at least 200 ms, so with the usual few connections they would queue behind each other.
+        clients.put(Operation.LIST_GROUPS, new RoutingClient(dialler, Operation.LIST_GROUPS.perSecond));
         archive = new Archive(client(Operation.OLD_READ), prefix + "archive");
         live = new LiveTopic(dialler, prefix + "live");
         for (int group = 0; group < GROUPS; group++) {
@@ -160,11 +165,20 @@ public final class QuietTenant implements AutoCloseable {
         }
     }
 
+    /** Asks all the nodes at once, as stock clients do. */
     private void listGroups() throws IOException {
+        List<FutureTask<AbstractResponse>> replies = dialler.ports().stream()
+                .map(port -> new FutureTask<>(
+                        () -> client(Operation.LIST_GROUPS).askNode(port, Frame.of(new ListGroupsRequestData(), 4))))
+                .toList();
+        replies.forEach(Thread::startVirtualThread);
         Set<String> listed = new HashSet<>();
-        for (int port : dialler.ports()) {
-            var reply = client(Operation.LIST_GROUPS).askNode(port, Frame.of(new ListGroupsRequestData(), 4));
-            ((ListGroupsResponseData) reply.data()).groups().forEach(group -> listed.add(group.groupId()));
+        try {
+            for (var reply : replies) {
+                ((ListGroupsResponseData) reply.get().data()).groups().forEach(group -> listed.add(group.groupId()));
+            }
+        } catch (ExecutionException | InterruptedException e) {
+            throw new IOException(e);
         }
         if (!listed.equals(IntStream.range(0, GROUPS)
                 .mapToObj(group -> prefix + "group" + group)

@@ -24,7 +24,6 @@ import quire.system.Await;
 public final class RoutingClient implements AutoCloseable {
     private static final int MOST_REDIRECTS = 500;
     private static final Duration REDIRECT_PAUSE = Duration.ofMillis(10);
-    private static final int CONNECTIONS_TO_A_NODE = 8;
 
     private final Dialler dialler;
     private final Map<Integer, Pool> pools = new HashMap<>();
@@ -39,10 +38,14 @@ public final class RoutingClient implements AutoCloseable {
     }
 
     public RoutingClient(Dialler dialler) {
+        this(dialler, 8);
+    }
+
+    public RoutingClient(Dialler dialler, int connectionsToANode) {
         this.dialler = dialler;
         dialler.ports()
                 .forEach(port -> pools.put(
-                        port, new Pool(new Semaphore(CONNECTIONS_TO_A_NODE, true), new ConcurrentLinkedQueue<>())));
+                        port, new Pool(new Semaphore(connectionsToANode, true), new ConcurrentLinkedQueue<>())));
     }
 
     /** @throws Refusal if the reply holds any error */

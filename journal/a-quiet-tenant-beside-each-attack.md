@@ -1,0 +1,37 @@
+# A quiet tenant beside each attack
+
+Each defence had been measured by itself. `bin/neighbours` was the first to measure every operation beside every attack. Its
+first run, on a shared 32-core machine with a load average of 30 to 60, missed in seven of 25 cases. No node died. There were
+three causes. Times are p99s, each from one run.
+
+## Old reads waited for the pace
+
+Old reads took 123 to 258 ms in six cases, against 8 ms with no attack, though only one of those attackers read anything.
+`BacklogPace` cuts the readers' share when acknowledgements slow down, and then rests them for a whole tick. It can't tell who
+slowed them. `LightReaders` now lets a tenant that has read little go ahead of the pace.
+
+## Listings of groups waited for the balancer
+
+Beside the generated stream they took 1,769 ms. The slow ones fell exactly between the balancer's choice of a leader and the
+last handover. The receiving node refused listings for that time, which was a second, plus another for every two journals.
+We made the balancer choose no more in a second than can be handed over, and hand them over after 400 ms. That worked, but
+was never merged: meanwhile, nodes had begun to [look twice](listing-groups.md) instead of refusing. That costs every listing 200 ms, and
+showed that the benchmark was wrong to ask the nodes one after another, on eight connections each. It now asks them at once, as clients do.
+
+## Logins waited in the kernel
+
+8,000 connections that each sent a hello made logins take 3,856 ms. The slow ones were whole seconds apart, and the kernel's count
+of overflows rose by 60,000, so [the earlier guess](bounding-strangers.md) was right. Samples of the accepting loop showed why it took
+only 7,000 connections a second, against 30,000 silent ones: it began TLS for each, wrote the node's answer, and at the close
+waited for a lock that a worker held.
+
+| tried, at a load average of about 85 | login |
+|---|---|
+| every hello waits for a worker before TLS begins | 1,646 ms |
+| only those from addresses that have only failed | 1,710 ms |
+| the second, with four listening sockets, whose queues add up to 16,384 | 1,440 ms, and the steps of a second were gone |
+
+We took the second, because the first would displace new honest clients sooner. What is left is the wait in the queue, which is
+its length over the loop's rate. In a later run that loop spent more time waiting for a core than running, and 15% of its
+running on stack traces, which we put down to cancelled work and removed. One honest login of 400 in that run, from a new address, was
+closed in its handshake, while the crowd's addresses were new too.
