@@ -18,7 +18,8 @@ Somebody who had written none of it reviewed the handling of lost metadata, epoc
 
 Before the fixes, `bin/faults --thorough` ran each of the 41 kinds once, on a machine that was busy with other work. It took
 two campaigns, since nftables was missing at first. Every promise was kept over 714,239 acknowledged writes and 116,932
-look-ups by time. The longest stall was 3.6 s, and no controller halted.
+look-ups by time. The longest stall was 3.6 s, and no controller halted. After the fixes, and with the new message formats, all 41 ran
+again in one campaign with another seed. Every promise was kept over 711,998 writes, and the longest stall was 3.1 s.
 
 The drills followed the runbook on real nodes, under the recorder's load.
 
@@ -63,7 +64,7 @@ that it holds a forgotten topic.
 | `ProducerTableTest` | It no longer checked that each forgotten producer may go on. `SequencerTest` now does, also after a checkpoint. |
 | `StrangersTest` | 250 addresses had replaced the 70 of the attack that worked. The login is now tried beside both. |
 | `PartitionHistory`, `Consensus` | As strict without a cap on retention, and each has a new check. |
-| `Nemesis` | No fault was removed. The two new operations take a share of the turns, and change what each seed does. |
+| `Nemesis` | No fault was removed. The two new operations take a share of the turns, and change what each seed does. The schedules still catch all nine bugs that are planted for them, by seed 20. |
 | `QueryTest` | As strict. Epoch 0 now truly ends before those messages, so it asks about theirs. |
 | `AdminLoadTest` | As strict: it still shows that no number was spent twice. |
 | `QuotaTest`, `StoredBytesTest` | The count has moved to the core, where `StoredBytesQuotaTest` has the refusal, the return after a deletion, and writes during a count. |
