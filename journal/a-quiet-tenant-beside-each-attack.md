@@ -35,3 +35,12 @@ We took the second, because the first would displace new honest clients sooner. 
 its length over the loop's rate. In a later run that loop spent more time waiting for a core than running, and 15% of its
 running on stack traces, which we put down to cancelled work and removed. One honest login of 400 in that run, from a new address, was
 closed in its handshake, while the crowd's addresses were new too.
+
+## Afterwards
+
+The next whole run had a load average of 15 to 60, and no miss. The worst p99s were 24 ms for writes and fresh reads, 13 ms for
+old reads, 29 ms for commits, 425 ms for logins (beside the hellos), 409 ms for listings and 27 ms for creating a topic. The machine
+was quieter too, so not all of that is the changes' doing. In two short runs at a load average of 85, commits beside `many-members` took 141
+and 473 ms, nearly all in the attack's first second, and the second with a profiler starting. We didn't find why. On the quieter machine they took 10 and 12 ms.
+
+`topic-churn` was added to look for [the creation that took 968 ms](bounding-admin-work.md). The slowest beside it took 54 ms.

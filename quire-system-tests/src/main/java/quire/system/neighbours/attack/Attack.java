@@ -20,6 +20,7 @@ public enum Attack {
     REPEATED_TOPIC_ALTER(12),
     MASS_TOPIC_CREATION(3),
     OVERSIZED_ALTER(12),
+    TOPIC_CHURN(6),
     WAITING_JOINS(GroupAttacks.WAITING_JOINS),
     HALF_SENT_REQUESTS(180),
     UNREAD_REPLIES(180),
@@ -66,7 +67,7 @@ public enum Attack {
         return tally.getOrDefault(AttackProcess.SENT, 0L) >= leastSent
                 && switch (this) {
                     case NONE, WAITING_JOINS, UNREAD_REPLIES -> true;
-                    case ABANDONED_SEARCHES, INFLATING_BATCHES, LARGE_OFFSET_METADATA ->
+                    case ABANDONED_SEARCHES, INFLATING_BATCHES, LARGE_OFFSET_METADATA, TOPIC_CHURN ->
                         tally.containsKey(Attacker.SERVED);
                     case FILLING_DISKS -> tally.containsKey(Errors.KAFKA_STORAGE_ERROR.name());
                     default ->
@@ -86,6 +87,7 @@ public enum Attack {
             case REPEATED_TOPIC_ALTER -> ListAttacks.repeatedTopicAlter(attacker, 120_000);
             case MASS_TOPIC_CREATION -> ListAttacks.massTopicCreation(attacker, 100_000);
             case OVERSIZED_ALTER -> ListAttacks.repeatedTopicAlter(attacker, 1100);
+            case TOPIC_CHURN -> ListAttacks.topicChurn(attacker);
             case WAITING_JOINS -> GroupAttacks.waitingJoins(attacker);
             case HALF_SENT_REQUESTS -> DataAttacks.halfSentRequests(attacker, 60);
             case UNREAD_REPLIES -> DataAttacks.unreadReplies(attacker, 60);

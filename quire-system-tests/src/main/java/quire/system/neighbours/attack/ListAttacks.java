@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -13,7 +14,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import quire.system.neighbours.wire.Frame;
 import quire.system.neighbours.wire.Requests;
 
-/** Requests that list far too much. Those with repeats are encoded by hand, since Kafka's classes would take minutes. */
+/** Requests that list a great deal. Those with repeats are encoded by hand, since Kafka's classes would take minutes. */
 final class ListAttacks {
     private ListAttacks() {}
 
@@ -57,6 +58,21 @@ final class ListAttacks {
                             .setReplicationFactor((short) 3));
         }
         repeat(attacker, 2, Frame.of(request, 5));
+    }
+
+    /** Unlike the others, these are within its quota, so the controller has to carry them out. */
+    static void topicChurn(Attacker attacker) {
+        for (int port : attacker.dialler.ports()) {
+            List<String> names = IntStream.range(0, 330)
+                    .mapToObj(i -> attacker.name(port + "-" + i))
+                    .toList();
+            Frame create = Requests.createTopics(names.stream(), 1, -1);
+            Frame delete = Requests.deleteTopics(names);
+            attacker.repeat(port, connection -> {
+                attacker.ask(connection, create);
+                attacker.ask(connection, delete);
+            });
+        }
     }
 
     static void manyPartitions(Attacker attacker, int partitions) throws IOException {
