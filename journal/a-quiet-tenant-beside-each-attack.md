@@ -21,7 +21,7 @@ showed that the benchmark was wrong to ask the nodes one after another, on eight
 ## Logins waited in the kernel
 
 8,000 connections that each sent a hello made logins take 3,856 ms. The slow ones were whole seconds apart, and the kernel's count
-of overflows rose by 60,000, so [the earlier guess](bounding-strangers.md) was right. Samples of the accepting loop showed why it took
+of overflows rose by 60,000 over this case and the silent crowd, so [the earlier guess](bounding-strangers.md) was right. Samples of the accepting loop showed why it took
 only 7,000 connections a second, against 30,000 silent ones: it began TLS for each, wrote the node's answer, and at the close
 waited for a lock that a worker held.
 
