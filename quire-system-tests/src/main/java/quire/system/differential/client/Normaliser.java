@@ -96,6 +96,8 @@ final class Normaliser {
             facts.put(path, areRunningNodes(value) ? "the running nodes" : value.toString());
         } else if (name.equals("records")) {
             facts.put(path, String.join("; ", batches(value)));
+        } else if (name.equals("groupState") && isAboutToBeEmpty(parent)) {
+            facts.putIfAbsent(path, "Empty");
         } else if (value.isObject()) {
             structure(path + ".", value);
         } else if (name.equals("abortedTransactions")
@@ -105,6 +107,16 @@ final class Normaliser {
             // One node's success must not hide another's error.
             facts.putIfAbsent(path, meaning(name, value, parent));
         }
+    }
+
+    /**
+     * When the last member leaves while another has an id but hasn't joined, a timer of no length ends the rebalance. Kafka
+     * itself describes the group either way just then.
+     */
+    private static boolean isAboutToBeEmpty(JsonNode group) {
+        return group.path("groupState").asText().equals("PreparingRebalance")
+                && group.path("members").isArray()
+                && group.path("members").isEmpty();
     }
 
     private void items(String path, JsonNode items) {
