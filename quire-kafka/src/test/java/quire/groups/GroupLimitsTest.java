@@ -123,6 +123,14 @@ class GroupLimitsTest {
     }
 
     @Test
+    void anAssignorsNameIsRefusedBeforeAnErrorCouldQuoteIt() {
+        assertThat(ask.heartbeat(joining("mallory.g", "m")
+                        .setSubscribedTopicNames(List.of("mallory.t"))
+                        .setServerAssignor("x".repeat(Short.MAX_VALUE))))
+                .isEqualTo(Errors.INVALID_REQUEST);
+    }
+
+    @Test
     void aGroupHasOnlySoManyPatterns() {
         List<Errors> outcomes = IntStream.range(0, 17)
                 .mapToObj(i -> ask.heartbeat(joining("mallory.g", "m" + i).setSubscribedTopicRegex("t" + i + ".*")))

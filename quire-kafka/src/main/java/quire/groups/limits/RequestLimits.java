@@ -36,6 +36,7 @@ public final class RequestLimits {
     public static void check(ConsumerGroupHeartbeatRequestData request) {
         checkMember(request.groupId(), request.memberId(), request.instanceId());
         check(request.rackId(), MAX_NAME_BYTES, "A rack's id");
+        check(request.serverAssignor(), MAX_NAME_BYTES, "An assignor's name");
         if (request.subscribedTopicNames() != null) {
             request.subscribedTopicNames().forEach(name -> check(name, MAX_NAME_BYTES, "A topic's name"));
         }

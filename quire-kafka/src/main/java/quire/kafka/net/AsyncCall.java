@@ -14,6 +14,7 @@ import quire.kafka.cluster.StaleMetadataException;
 import quire.kafka.net.share.ReplyMemory;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.Screen;
+import quire.security.TokenBucket;
 
 /**
  * Serves a request whose answer comes as a future. Whichever of the request and the reply is large is dealt with in the
@@ -25,6 +26,8 @@ final class AsyncCall {
     private static final int LARGE_REPLY_BYTES = 1 << 20;
     private static final long MAX_REPLY_BYTES = Runtime.getRuntime().maxMemory() / 4;
     private static final long MAX_TENANTS_REPLY_BYTES = MAX_REPLY_BYTES / 8;
+    private static final int REPORTS_PER_SECOND = 1;
+    private static final TokenBucket REPORTS = new TokenBucket(System.nanoTime());
 
     private final Exchange exchange;
     /** From which to word an error. */
@@ -91,7 +94,7 @@ final class AsyncCall {
                 exchange.finishFromAnyThread(exchange.encode(response, sizes, bytes));
             }
         } catch (RuntimeException e) {
-            LOG.warn("Could not encode the reply to {}", exchange.header().apiKey(), e);
+            report("Could not encode the reply to {}", e);
             throw e;
         }
     }
@@ -104,9 +107,20 @@ final class AsyncCall {
     private ApiMessage errorReply(Throwable failure) {
         Throwable cause = Errors.maybeUnwrapException(failure);
         if (!(cause instanceof ApiException)) {
-            LOG.error("Could not serve {}", exchange.header().apiKey(), cause);
+            report("Could not serve {}", cause);
         }
         return Codec.errorReply(exchange, body, cause);
+    }
+
+    /** A client that has found a way to cause one can do so with every request, and must not fill the disk that way. */
+    private void report(String problem, Throwable cause) {
+        synchronized (REPORTS) {
+            if (REPORTS.waitMillis(REPORTS_PER_SECOND, System.nanoTime()) > 0) {
+                return;
+            }
+            REPORTS.spend(1, REPORTS_PER_SECOND, System.nanoTime());
+        }
+        LOG.error(problem, exchange.header().apiKey(), cause);
     }
 
     private void unlessAbandoned(Runnable step) {
