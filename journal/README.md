@@ -48,7 +48,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [kafkajs-and-lost-nodes](kafkajs-and-lost-nodes.md): why settings alone don't get kafkajs past a frozen node
 - [embedding-the-group-coordinator](embedding-the-group-coordinator.md): where Kafka's library assumes Kafka's broker
 - [group-log-compaction](group-log-compaction.md): keeping the groups' log short without compacted topics
-- [group-limits](group-limits.md): quotas, a budget and fair turns for groups, and holding their state once
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
 - [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
 - [listing-groups](listing-groups.md): why a listing missed groups during handovers, why the cure made it wait out every restart, and why nodes now look twice
@@ -56,6 +55,21 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [stored-bytes-for-the-cluster](stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
 - [cost-of-security](cost-of-security.md): what TLS and logins cost
+
+## Hostile tenants and strangers
+
+- [screening-requests](screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
+- [shares-of-the-front-end](shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
+- [group-limits](group-limits.md): quotas, a budget and fair turns for groups, and holding their state once
+- [bounding-strangers](bounding-strangers.md): one guard for four ports, and a TLS record that held an event loop for a quarter of a second
+- [checking-credentials](checking-credentials.md): operators fail closed, certificates fail to the old ones
+- [a-quiet-tenant-beside-each-attack](a-quiet-tenant-beside-each-attack.md): three of our own safeguards made the quiet tenant wait
+- [hostile-tenant-review](hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
+
+## The shape of the code
+
+- [untangling-the-broker](untangling-the-broker.md): what replaced the shared context, and how equal traces showed that behaviour stayed
+- [formats-that-can-evolve](formats-that-can-evolve.md): structures that grow at the end, measured against protobuf
 
 ## Threads and CPU
 
@@ -87,7 +101,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [fault-test](fault-test.md): what it is made of, and how we know that it can fail
 - [review-of-groups](review-of-groups.md): groups, admin calls and tenants against their promises, on real nodes under faults
 - [independent-review](independent-review.md): the promises against the checker, power cuts on separate machines, and the counts
-- [hostile-tenant-review](hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
 - [reviewing-recovery](reviewing-recovery.md): lost metadata by the runbook, stale logs that won, and tests that had been loosened
 - [differential-test](differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
 
@@ -104,10 +117,3 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [two-bad-disks](two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended
 - [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
-- [screening-requests](screening-requests.md): counting a request's items, and pricing its keys, before Kafka's parser sees it
-- [shares-of-the-front-end](shares-of-the-front-end.md): one tenant's half-sent requests and unread replies stopped the others
-- [bounding-strangers](bounding-strangers.md): one guard for four ports, and a TLS record that held an event loop for a quarter of a second
-- [a-quiet-tenant-beside-each-attack](a-quiet-tenant-beside-each-attack.md): three of our own safeguards made the quiet tenant wait
-- [checking-credentials](checking-credentials.md): operators fail closed, certificates fail to the old ones
-- [untangling-the-broker](untangling-the-broker.md): what replaced the shared context, and how equal traces showed that behaviour stayed
-- [formats-that-can-evolve](formats-that-can-evolve.md): structures that grow at the end, measured against protobuf
