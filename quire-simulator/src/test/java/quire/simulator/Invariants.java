@@ -51,7 +51,7 @@ final class Invariants {
         for (JournalRow row : after.journals()) {
             if (row.id() == journals.size()) {
                 journals.add(new JournalHistory());
-            } else if (row.id() < before.journals().size() && !follows(row, before.journal(row.id()))) {
+            } else if (!follows(row, before)) {
                 throw world.violation("a row went back, or changed leader within an epoch: %s", Trace.describe(row));
             }
             if (!isWellFormed(row, after)) {
@@ -60,6 +60,13 @@ final class Invariants {
             journal(row.id()).forfeited |= row.lossEpoch() != 0;
             checkMembers(row);
         }
+    }
+
+    /** Only lost metadata can make a journal that has been seen appear anew. */
+    private boolean follows(JournalRow row, Topology before) {
+        return row.id() < before.journals().size()
+                ? follows(row, before.journal(row.id()))
+                : cluster.consensus.hasLostCommits();
     }
 
     private static boolean follows(JournalRow row, JournalRow before) {
