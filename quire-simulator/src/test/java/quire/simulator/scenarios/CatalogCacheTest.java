@@ -36,7 +36,7 @@ class CatalogCacheTest {
         assertThat(many).isLessThan(few * 17 / 16);
         assertThat(manyByTheController).isLessThan(fewByTheController * 17 / 16);
         // The controller's node also takes in the commits of the failover that it caused.
-        assertThat(manyByTheController).isLessThan(many * 5 / 4);
+        assertThat(manyByTheController).isLessThan(few * 5 / 4);
     }
 
     @Test
