@@ -110,6 +110,11 @@ class LayeringTest {
     }
 
     @Test
+    void thePartsOfGroupsFormNoCycle() {
+        slices().matching("quire.groups.(*)..").should().beFreeOfCycles().check(QUIRE);
+    }
+
+    @Test
     void theLoadGeneratorKnowsNothingOfTheBroker() {
         mayUseOnly("bench");
     }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import quire.groups.api.CompleteListing;
 import quire.kafka.InMemoryBroker;
 import quire.model.Change;
 import quire.model.JournalRow;

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quire.groups.coordinator.Shards;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.TopicIds;
 import quire.model.AdminCommand;

@@ -28,6 +28,7 @@ import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
+import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
 import quire.kafka.InMemoryBroker;

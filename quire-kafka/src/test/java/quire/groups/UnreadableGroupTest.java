@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Broker;
 import quire.broker.Outcome;
+import quire.groups.coordinator.Shards;
 import quire.kafka.InternalTopics;
 import quire.model.Topic;
 

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -7,12 +7,12 @@ import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 import quire.kafka.RequestContext;
 
-final class Futures {
+public final class Futures {
     private static final int ITEMS_AT_A_TIME = 256;
 
     private Futures() {}
 
-    static <T> CompletableFuture<T> refuse(Errors error) {
+    public static <T> CompletableFuture<T> refuse(Errors error) {
         return CompletableFuture.failedFuture(error.exception());
     }
 
@@ -20,7 +20,7 @@ final class Futures {
      * The answers in the same order, on the request's executor. It asks about a few items at a time, so that a long
      * request has little under way, and stops if the client goes.
      */
-    static <I, T> CompletableFuture<List<T>> each(
+    public static <I, T> CompletableFuture<List<T>> each(
             RequestContext context, List<I> items, Function<I, CompletableFuture<T>> question) {
         CompletableFuture<List<T>> answers = CompletableFuture.completedFuture(new ArrayList<>());
         for (int from = 0; from < items.size(); from += ITEMS_AT_A_TIME) {
@@ -41,7 +41,7 @@ final class Futures {
     }
 
     /** The results in the same order. */
-    static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+    public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
     }

@@ -1,6 +1,6 @@
-package quire.groups;
+package quire.groups.api;
 
-import static quire.groups.Library.caller;
+import static quire.groups.coordinator.Library.caller;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,18 +13,19 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import quire.broker.Broker;
+import quire.groups.coordinator.Coordinator;
 import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 
 /** Deletes some of a group's offsets. As in Kafka, each partition that doesn't exist gets an error of its own. */
-record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
+public record OffsetDeleteApi(Broker broker, Coordinator coordinator) {
     /** The library's reply is a hash table, which names that hash alike would take a second of its thread to fill. */
     private static final int TOPICS_PER_TURN = 64;
 
     private record Unknown(String topic, int partition) {}
 
-    ApiHandler handler() {
+    public ApiHandler handler() {
         return ApiHandler.of(ApiKeys.OFFSET_DELETE, OffsetDeleteRequestData.class, 2 << 20, this::delete);
     }
 

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
-package quire.groups;
+package quire.groups.api;
 
-import static quire.groups.Library.caller;
+import static quire.groups.coordinator.Library.caller;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +22,13 @@ import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import quire.groups.coordinator.Coordinator;
 import quire.groups.limits.RequestLimits;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
 
 /** Joining, staying in and leaving a group, in the classic and the consumer protocol. */
-final class MembershipApis {
+public final class MembershipApis {
     private static final int SMALL_FRAME_BYTES = 256 << 10;
     private static final int LARGE_FRAME_BYTES = 2 << 20;
     private static final int PROMPT_HEARTBEAT_MILLIS = 250;
@@ -37,11 +38,11 @@ final class MembershipApis {
 
     private final Coordinator coordinator;
 
-    MembershipApis(Coordinator coordinator) {
+    public MembershipApis(Coordinator coordinator) {
         this.coordinator = coordinator;
     }
 
-    List<ApiHandler> handlers() {
+    public List<ApiHandler> handlers() {
         return List.of(
                 ApiHandler.of(ApiKeys.JOIN_GROUP, JoinGroupRequestData.class, LARGE_FRAME_BYTES, this::join),
                 ApiHandler.of(ApiKeys.SYNC_GROUP, SyncGroupRequestData.class, LARGE_FRAME_BYTES, this::sync),

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.time.Duration;
 import java.util.HashSet;
@@ -25,7 +25,7 @@ import quire.model.Topic;
  * Keeps the library coordinating exactly those shards whose journals this node leads. A shard whose write has failed is
  * given up and read again, since nobody knows whether that write will commit. Its state belongs to the scheduler's thread.
  */
-final class Shards implements Broker.Listener, AutoCloseable {
+public final class Shards implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Shards.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -59,7 +59,8 @@ final class Shards implements Broker.Listener, AutoCloseable {
     }
 
     /** To be called on the worker. */
-    static Shards start(Broker broker, Topic topic, Worker worker, GroupMemory memory, Duration expiryCheckInterval) {
+    public static Shards start(
+            Broker broker, Topic topic, Worker worker, GroupMemory memory, Duration expiryCheckInterval) {
         Shards started = new Shards(broker, topic, worker, memory, expiryCheckInterval);
         broker.listen(started);
         started.feed.start();
@@ -101,7 +102,7 @@ final class Shards implements Broker.Listener, AutoCloseable {
     }
 
     /** The same as the library's own choice. */
-    static int shardOf(String groupId, Topic topic) {
+    public static int shardOf(String groupId, Topic topic) {
         return Utils.abs(groupId.hashCode()) % topic.partitionCount();
     }
 

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +16,7 @@ import quire.kafka.RequestContext;
 import quire.model.Topic;
 
 /** One request's turn with one group, on the scheduler's thread. */
-final class GroupTurn {
+public final class GroupTurn {
     private static final Logger LOG = LoggerFactory.getLogger(GroupTurn.class);
 
     private final HostedShard shard;
@@ -32,26 +32,26 @@ final class GroupTurn {
         this.groupId = groupId;
     }
 
-    Caller caller() {
+    public Caller caller() {
         return caller;
     }
 
-    String groupId() {
+    public String groupId() {
         return groupId;
     }
 
     /** Throws if the group is deferred, since the library would say that there is no such group. */
-    GroupCoordinator library() {
+    public GroupCoordinator library() {
         requireLoaded();
         return library.service();
     }
 
-    Admission admission() {
+    public Admission admission() {
         requireLoaded();
         return shard.admission(groupId);
     }
 
-    void admitJoin(JoinGroupRequestData request) {
+    public void admitJoin(JoinGroupRequestData request) {
         admission().join(request);
         joined = true;
     }
@@ -61,13 +61,13 @@ final class GroupTurn {
     }
 
     /** Throws if the answer is to be left out of the reply. */
-    void spend(ReplyBudget budget, long answerBytes) {
+    public void spend(ReplyBudget budget, long answerBytes) {
         budget.spend(answerBytes);
         library.scheduler().chargeRead(Topic.tenantOf(groupId), answerBytes);
     }
 
     /** A deferred group has no live members, and is deleted without being loaded. */
-    CompletableFuture<Errors> delete(RequestContext context) {
+    public CompletableFuture<Errors> delete(RequestContext context) {
         CompletableFuture<Errors> deleted = isDeferred()
                 ? shard.log
                         .deleteUnloaded(groupId)

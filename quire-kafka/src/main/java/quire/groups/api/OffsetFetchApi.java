@@ -1,6 +1,6 @@
-package quire.groups;
+package quire.groups.api;
 
-import static quire.groups.Library.caller;
+import static quire.groups.coordinator.Library.caller;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +24,9 @@ import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
+import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.Futures;
+import quire.groups.coordinator.GroupTurn;
 import quire.groups.limits.ReplyBudget;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
@@ -31,19 +34,19 @@ import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
-final class OffsetFetchApi {
+public final class OffsetFetchApi {
     /** In a reply, without its metadata. */
     private static final int PARTITION_BYTES = 20;
 
     private final Broker broker;
     private final Coordinator coordinator;
 
-    OffsetFetchApi(Broker broker, Coordinator coordinator) {
+    public OffsetFetchApi(Broker broker, Coordinator coordinator) {
         this.broker = broker;
         this.coordinator = coordinator;
     }
 
-    ApiHandler handler() {
+    public ApiHandler handler() {
         return ApiHandler.of(ApiKeys.OFFSET_FETCH, OffsetFetchRequestData.class, 4 << 20, this::fetch);
     }
 

@@ -1,6 +1,6 @@
-package quire.groups;
+package quire.groups.coordinator;
 
-import static quire.groups.Futures.refuse;
+import static quire.groups.coordinator.Futures.refuse;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ import quire.model.Topic;
  *
  * <p>Commits wait only in their tenant's one queue on their way in, so those of one connection keep their order.
  */
-final class Coordinator implements Broker.Listener, AutoCloseable {
+public final class Coordinator implements Broker.Listener, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
     private static final Duration LOAD_PATIENCE = Duration.ofSeconds(2);
     private static final Duration LOAD_POLL = Duration.ofMillis(25);
@@ -41,13 +41,13 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     private final Worker worker = new Worker("quire-groups");
     private volatile @Nullable Shards shards;
 
-    Coordinator(Broker broker, GroupMemory memory, Duration expiryCheckInterval) {
+    public Coordinator(Broker broker, GroupMemory memory, Duration expiryCheckInterval) {
         this.memory = memory;
         this.broker = broker;
         this.expiryCheckInterval = expiryCheckInterval;
     }
 
-    void start() {
+    public void start() {
         broker.listen(this);
         if (shardTopic() != null) {
             worker.run(this::embedLibrary);
@@ -71,7 +71,8 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     }
 
     /** Asks the library about a group, and answers only if this node was still its coordinator afterwards. */
-    <T> CompletableFuture<T> ask(Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
+    public <T> CompletableFuture<T> ask(
+            Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
         return ask(caller, groupId, question, _ -> false);
     }
 
@@ -79,7 +80,7 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
      * The same, but waits a little for a shard that is loading, and so may be overtaken by later requests. Clients that
      * are told to come back do so slowly, and kafkajs restarts its consumer.
      */
-    <T> CompletableFuture<T> askOnceLoaded(
+    public <T> CompletableFuture<T> askOnceLoaded(
             Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
         return askUntil(System.nanoTime() + LOAD_PATIENCE.toNanos(), caller, groupId, question);
     }
@@ -97,7 +98,7 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
     }
 
     /** @param safeWhenStale picks the answers that need no confirming, such as those that a committed write backs */
-    <T> CompletableFuture<T> ask(
+    public <T> CompletableFuture<T> ask(
             Caller caller,
             String groupId,
             Function<GroupTurn, CompletableFuture<T>> question,
@@ -125,14 +126,14 @@ final class Coordinator implements Broker.Listener, AutoCloseable {
      * Whether the group's shard can't be written for lack of disk space. Requests that need a write are then refused with
      * an error that applications see. The library's own would have clients look for a coordinator for ever, in silence.
      */
-    boolean isOutOfSpace(String groupId) {
+    public boolean isOutOfSpace(String groupId) {
         return shardTopic() instanceof Topic topic
                 && broker.led(topic.journalOf(Shards.shardOf(groupId, topic))) instanceof LedJournal journal
                 && journal.isOutOfSpace();
     }
 
     /** The caller's groups in this node's shards. It fails rather than leave out one that is changing hands. */
-    CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
+    public CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
         Topic topic = shardTopic();
         Shards running = shards;
         var all = new ArrayList<HostedShard>();

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.api;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

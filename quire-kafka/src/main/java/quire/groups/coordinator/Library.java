@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNMENT_INTERVAL_MS_CONFIG;
 import static org.apache.kafka.coordinator.group.GroupCoordinatorConfig.CONSUMER_GROUP_ASSIGNOR_OFFLOAD_ENABLE_CONFIG;
@@ -50,7 +50,7 @@ import quire.model.Quota;
 import quire.model.Topic;
 
 /** Kafka's group coordinator, assembled and configured. Only the scheduler's thread may ask it about a shard. */
-record Library(
+public record Library(
         GroupCoordinator service,
         CoordinatorRuntime<GroupCoordinatorShard, CoordinatorRecord> runtime,
         FairScheduler scheduler,
@@ -73,7 +73,7 @@ record Library(
             HEARTBEAT_MILLIS);
 
     /** @param expiryCheckInterval how often each shard looks for offsets that have expired */
-    static Library start(Topic shards, Catalog catalog, Duration expiryCheckInterval) {
+    public static Library start(Topic shards, Catalog catalog, Duration expiryCheckInterval) {
         var scheduler = new FairScheduler(tenant -> logBytesPerSecond(catalog, tenant));
         var storage = new LibraryStorage(shards, scheduler);
         Map<String, Object> settings = new HashMap<>(SETTINGS);
@@ -134,7 +134,7 @@ record Library(
     }
 
     /** The library reads only the header, the address and the principal. */
-    static AuthorizableRequestContext caller(RequestContext context) {
+    public static AuthorizableRequestContext caller(RequestContext context) {
         RequestHeader header = context.header();
         String clientId = RequestLimits.shortClientId(header.clientId());
         return new org.apache.kafka.common.requests.RequestContext(

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.utils.Time;

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.Uuid;

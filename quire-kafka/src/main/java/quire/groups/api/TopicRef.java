@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.api;
 
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.Errors;

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.coordinator;
 
 import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;

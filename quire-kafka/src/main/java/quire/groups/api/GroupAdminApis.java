@@ -1,6 +1,6 @@
-package quire.groups;
+package quire.groups.api;
 
-import static quire.groups.Library.caller;
+import static quire.groups.coordinator.Library.caller;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -22,23 +22,26 @@ import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.requests.DescribeGroupsResponse;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.Futures;
+import quire.groups.coordinator.GroupTurn;
 import quire.groups.limits.ReplyBudget;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
 
 /** Listing, describing and deleting groups. */
-final class GroupAdminApis {
+public final class GroupAdminApis {
     private static final int FRAME_BYTES = 2 << 20;
 
     private final Coordinator coordinator;
     private final CompleteListing listing;
 
-    GroupAdminApis(Coordinator coordinator, CompleteListing listing) {
+    public GroupAdminApis(Coordinator coordinator, CompleteListing listing) {
         this.coordinator = coordinator;
         this.listing = listing;
     }
 
-    List<ApiHandler> handlers() {
+    public List<ApiHandler> handlers() {
         return List.of(
                 ApiHandler.of(ApiKeys.LIST_GROUPS, ListGroupsRequestData.class, 4 << 10, this::list),
                 ApiHandler.of(ApiKeys.DESCRIBE_GROUPS, DescribeGroupsRequestData.class, FRAME_BYTES, this::describe),

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.api;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -30,9 +30,9 @@ import quire.model.Topology;
  * <p>Every node therefore refuses while any shard has no coordinator, since any of them may get it. And each looks twice, a
  * moment apart, so a shard that is handed over meanwhile is in the giver's first look or the receiver's second.
  */
-final class CompleteListing implements Broker.Listener {
+public final class CompleteListing implements Broker.Listener {
     /** How long Kafka's clients go on with one call. A listing that began before that has been given up. */
-    static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
+    public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
 
     /** Longer than a handover, plus the time between one listing's arrivals at two nodes. */
     private static final long BETWEEN_LOOKS_MILLIS = 200;
@@ -53,7 +53,7 @@ final class CompleteListing implements Broker.Listener {
         this.nanoClock = nanoClock;
     }
 
-    static CompleteListing watch(Broker broker, LongSupplier nanoClock) {
+    public static CompleteListing watch(Broker broker, LongSupplier nanoClock) {
         CompleteListing listing = new CompleteListing(broker, nanoClock);
         broker.listen(listing);
         return listing;
@@ -69,7 +69,7 @@ final class CompleteListing implements Broker.Listener {
     }
 
     /** @param listOwnShards fails rather than leave out a shard that the metadata gives to this node */
-    CompletableFuture<List<ListedGroup>> list(
+    public CompletableFuture<List<ListedGroup>> list(
             Supplier<CompletableFuture<List<ListedGroup>>> listOwnShards, Executor executor) {
         long deadlineNanos = nanoClock.getAsLong() + PATIENCE.toNanos();
         Executor later = CompletableFuture.delayedExecutor(BETWEEN_LOOKS_MILLIS, MILLISECONDS, executor);

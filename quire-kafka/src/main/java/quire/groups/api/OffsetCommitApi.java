@@ -1,6 +1,6 @@
-package quire.groups;
+package quire.groups.api;
 
-import static quire.groups.Library.caller;
+import static quire.groups.coordinator.Library.caller;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +18,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import quire.broker.Broker;
+import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.Futures;
+import quire.groups.coordinator.GroupTurn;
 import quire.groups.limits.RequestLimits;
 import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
@@ -26,7 +29,7 @@ import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
-final class OffsetCommitApi {
+public final class OffsetCommitApi {
     /** As good as for ever. The library adds it to the time, and a sum that wrapped around would be due at once. */
     private static final long MAX_RETENTION_MILLIS = Long.MAX_VALUE / 2;
 
@@ -35,12 +38,12 @@ final class OffsetCommitApi {
 
     private record Unknown(TopicRef topic, int partition) {}
 
-    OffsetCommitApi(Broker broker, Coordinator coordinator) {
+    public OffsetCommitApi(Broker broker, Coordinator coordinator) {
         this.broker = broker;
         this.coordinator = coordinator;
     }
 
-    ApiHandler handler() {
+    public ApiHandler handler() {
         return ApiHandler.of(ApiKeys.OFFSET_COMMIT, OffsetCommitRequestData.class, 4 << 20, this::commit);
     }
 

@@ -1,4 +1,4 @@
-package quire.groups;
+package quire.groups.api;
 
 import java.util.List;
 import java.util.Map;
@@ -10,6 +10,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import quire.broker.Broker;
+import quire.groups.coordinator.Shards;
 import quire.kafka.ApiHandler;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
@@ -20,7 +21,7 @@ import quire.model.Topic;
 import quire.model.Topology;
 
 /** Names the leader of a group's shard. The cluster's first such request creates the shards. */
-final class FindCoordinatorApi {
+public final class FindCoordinatorApi {
     /**
      * About 500 groups each at 30,000 groups. A prime, because the library places groups by {@code String.hashCode},
      * whose low bits spread numbered names very badly.
@@ -34,11 +35,11 @@ final class FindCoordinatorApi {
     private final Broker broker;
     private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
 
-    FindCoordinatorApi(Broker broker) {
+    public FindCoordinatorApi(Broker broker) {
         this.broker = broker;
     }
 
-    ApiHandler handler() {
+    public ApiHandler handler() {
         return ApiHandler.of(ApiKeys.FIND_COORDINATOR, FindCoordinatorRequestData.class, 4 << 20, this::find);
     }
 
