@@ -178,7 +178,8 @@ public final class FairScheduler implements CoordinatorEventProcessor {
     private synchronized @Nullable Runnable nextTask() {
         long now = System.nanoTime();
         forgetIdleLanes(now);
-        sleepNanos = Long.MAX_VALUE;
+        // The wake-up for a report may have been used up by a wait for one of the library's locks.
+        sleepNanos = reports.isEmpty() ? Long.MAX_VALUE : 0;
         for (int held = 0; held < rotation.size(); rotation.addLast(rotation.removeFirst())) {
             Lane lane = rotation.getFirst();
             long delayNanos = lane.delayNanos(now);

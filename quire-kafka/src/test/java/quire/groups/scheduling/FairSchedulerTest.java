@@ -2,10 +2,14 @@ package quire.groups.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import quire.model.Quota;
@@ -43,6 +47,21 @@ class FairSchedulerTest {
     }
 
     @Test
+    void aReportIsNotOverlookedWhenAnEarlierOneUsesUpItsWakeUp() {
+        CompletableFuture<Void> reported = new CompletableFuture<>();
+        scheduler.enqueueLast(new Report(() -> {
+            CompletableFuture.runAsync(() -> scheduler.enqueueLast(new Report(() -> reported.complete(null))))
+                    .join();
+            // As waiting for any of the library's locks would.
+            LockSupport.parkNanos(1);
+        }));
+
+        scheduler.start();
+
+        assertThat(reported).succeedsWithin(Duration.ofSeconds(10));
+    }
+
+    @Test
     void aTenantsQueueIsBoundedAndFillsNobodyElses() {
         assertThat(IntStream.range(0, 30_000).filter(_ -> scheduler.trySubmit("busy", () -> {})))
                 .hasSize(20_000);
@@ -67,5 +86,25 @@ class FairSchedulerTest {
         run("quiet", () -> {}).join();
 
         assertThat(next).isNotDone();
+    }
+
+    private record Report(Runnable action) implements CoordinatorEvent {
+        @Override
+        public void run() {
+            action.run();
+        }
+
+        @Override
+        public void complete(Throwable failure) {}
+
+        @Override
+        public long createdTimeMs() {
+            return 0;
+        }
+
+        @Override
+        public TopicPartition key() {
+            return new TopicPartition("shards", 0);
+        }
     }
 }
