@@ -37,16 +37,26 @@ class NodeTest {
 
     @Test
     void aNodeThatHearsNoControllerDoesNotSayThatATopicIsMissing(@TempDir Path data) throws Exception {
+        var response = askANodeThatHearsNoController(data, "/api/topic?name=shop.orders");
+
+        assertThat(response.statusCode()).isEqualTo(503);
+        assertThat(response.body()).contains("no controller answered");
+    }
+
+    @Test
+    void aNodeWithNoMetadataDoesNotSayThatThereAreNoTopics(@TempDir Path data) throws Exception {
+        assertThat(askANodeThatHearsNoController(data, "/api/cluster").body())
+                .contains("\"topics\":null", "\"partitions\":null");
+    }
+
+    private static HttpResponse<String> askANodeThatHearsNoController(Path data, String path) throws Exception {
         Address address = freeAddress();
         var absent = NodeConfig.parseControllers("1@127.0.0.1:1,2@127.0.0.1:5,3@127.0.0.1:9");
         Node node = Node.start(new NodeConfig(4, data, address, absent, Settings.DEFAULTS));
-        URI topic = URI.create("http://%s:%d/api/topic?name=shop.orders".formatted(HOST, address.httpPort()));
+        URI uri = URI.create("http://%s:%d%s".formatted(HOST, address.httpPort(), path));
 
         try (var http = HttpClient.newHttpClient()) {
-            var response = http.send(HttpRequest.newBuilder(topic).build(), HttpResponse.BodyHandlers.ofString());
-
-            assertThat(response.statusCode()).isEqualTo(503);
-            assertThat(response.body()).contains("no controller answered");
+            return http.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
         } finally {
             node.stop();
         }
