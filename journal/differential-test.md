@@ -37,6 +37,10 @@ those before its broker has applied them.
 - The coordinator library, which both sides run, changes a group's existence in memory before it writes, or without ever
   writing: a commit that stores nothing makes a group, and a former member's JoinGroup drops an empty group of the consumer
   protocol. What is seen then depends on other groups' writes to the shard. The sequences keep clear of both.
+- An hour's run found one difference, in a DescribeGroups right behind the last member's LeaveGroup while another member had
+  an id but hadn't joined: a timer of no length ends that rebalance, and on replay each side said both `PreparingRebalance` and
+  `Empty`. A description with no members now counts as `Empty` in either state, which also blurs a rebalance that was under
+  way before the last member left and can last, so only ListGroups, which ends every sequence, still compares that state.
 
 ## What it found in Quire
 

@@ -82,7 +82,8 @@ class WrongClockTest {
     }
 
     private int coordinator() throws Exception {
-        var groups = cluster.admin().describeConsumerGroups(List.of(GROUP)).all().get();
+        var groups =
+                cluster.admin().describeConsumerGroups(List.of(GROUP)).all().get();
         return groups.values().iterator().next().coordinator().id();
     }
 
@@ -91,8 +92,8 @@ class WrongClockTest {
         Await.sleep(CLOCK_CACHE.multipliedBy(2));
 
         // A setting that libfaketime ignored would let the test pass with the right time.
-        List<String> date = Stream.concat(wrapper(node).stream(), Stream.of("date", "+%s"))
-                .toList();
+        List<String> date =
+                Stream.concat(wrapper(node).stream(), Stream.of("date", "+%s")).toList();
         var shown = Instant.ofEpochSecond(
                 Long.parseLong(Processes.run("", date).checked().strip()));
         assertThat(Duration.between(Instant.now(), shown)).isCloseTo(ahead, Duration.ofMinutes(10));
