@@ -65,6 +65,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [checking-credentials](checking-credentials.md): operators fail closed, certificates fail to the old ones
 - [a-quiet-tenant-beside-each-attack](a-quiet-tenant-beside-each-attack.md): three of our own safeguards made the quiet tenant wait
 - [hostile-tenant-review](hostile-tenant-review.md): small, valid requests that cost a node far more than they were charged
+- [cost-of-the-safeguards](cost-of-the-safeguards.md): the standard workload's CPU before and after
 
 ## The shape of the code
 
