@@ -48,6 +48,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [kafkajs-and-lost-nodes](kafkajs-and-lost-nodes.md): why settings alone don't get kafkajs past a frozen node
 - [embedding-the-group-coordinator](embedding-the-group-coordinator.md): where Kafka's library assumes Kafka's broker
 - [group-log-compaction](group-log-compaction.md): keeping the groups' log short without compacted topics
+- [waits-with-many-groups](waits-with-many-groups.md): 30,000 groups before and after the coordinator's rewrite, second by second
 - [group-shard-count](group-shard-count.md): 61 shards, not 64
 - [group-time](group-time.md): groups run on their journal's time, and offsets keep their topic's id in every version
 - [listing-groups](listing-groups.md): why a listing missed groups during handovers, why the cure made it wait out every restart, and why nodes now look twice

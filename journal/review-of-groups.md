@@ -55,5 +55,6 @@ and no run fell behind, but waits are longer than before the rewrite. The runs a
 
 The generator puts about 190 groups on a connection, whose reads and commits [now take turns](request-order.md). More
 connections helped little, so that may not be the whole cause. The machine was too busy to say more, and nothing was changed.
+[A closer look](waits-with-many-groups.md) followed.
 
 The scan for expired offsets still takes a whole shard in one step. That was read, but not measured.
