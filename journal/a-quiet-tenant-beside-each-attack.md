@@ -44,3 +44,39 @@ was quieter too, so not all of that is the changes' doing. In two short runs at 
 and 473 ms, nearly all in the attack's first second, and the second with a profiler starting. We didn't find why. On the quieter machine they took 10 and 12 ms.
 
 `topic-churn` was added to look for [the creation that took 968 ms](bounding-admin-work.md). The slowest beside it took 54 ms.
+
+## At 619d0dd
+
+One whole run of `bin/neighbours` on a 32-core virtual machine, which was also running two differential tests. No case
+missed a limit, no node died, and the controller didn't change.
+
+```
+p99 in ms, beside        write  fresh    old commit  login topics groups
+(must be under)            100    100    100    100   1000   1000   1000
+none                         6      7      7      7     12     10    262
+explosive-pattern            4      4      1      4     11      7    214
+large-offset-metadata       20     26     21     25     25     17    242
+repeated-offset-fetch        3      3      1      3      8      4    210
+repeated-topic-produce       7      7      8      8     11      7    214
+repeated-topic-alter         4      4      2      4     10      6    209
+mass-topic-creation          5      5      1      5      7      4    215
+oversized-alter              2      2      1      2      6      4    210
+topic-churn                  4      4      1      3      6      5    213
+waiting-joins                2      2      1      2      7      4    207
+half-sent-requests           3      3      1      3      7      5    209
+unread-replies               5      5      3      4      8      4    213
+many-partitions              5      5      3      7      7      7    218
+many-members                 5      5      2      6      9     15    222
+inflating-batches            2      2      1      2      6      4    208
+abandoned-searches           3      3      1      2      6      4    208
+absent-group-deletions       2      2      1      2      6      5    210
+silent-strangers             3      3      1      3    134      4    207
+stranger-key-updates         3      4      1      4      7      4    208
+tenant-key-updates           3      4      1      3      6      4    209
+pipelined-http               3      2      1      3      5      5    208
+unfinished-peer-hellos       2      2      1      2      5      4    207
+silent-crowd                 4      3      1      4    235      4    256
+hello-crowd                  7      7      3      7    341      7    211
+generated                   27     27     17     29     29     35    316
+filling-disks               13     14      2     15      6     15    221
+```
