@@ -51,32 +51,32 @@ One whole run of `bin/neighbours` on a 32-core virtual machine, which was also r
 missed a limit, no node died, and the controller didn't change.
 
 ```
-p99 in ms, beside        write  fresh    old commit  login topics groups
-(must be under)            100    100    100    100   1000   1000   1000
-none                         6      7      7      7     12     10    262
-explosive-pattern            4      4      1      4     11      7    214
-large-offset-metadata       20     26     21     25     25     17    242
-repeated-offset-fetch        3      3      1      3      8      4    210
-repeated-topic-produce       7      7      8      8     11      7    214
-repeated-topic-alter         4      4      2      4     10      6    209
-mass-topic-creation          5      5      1      5      7      4    215
-oversized-alter              2      2      1      2      6      4    210
-topic-churn                  4      4      1      3      6      5    213
-waiting-joins                2      2      1      2      7      4    207
-half-sent-requests           3      3      1      3      7      5    209
-unread-replies               5      5      3      4      8      4    213
-many-partitions              5      5      3      7      7      7    218
-many-members                 5      5      2      6      9     15    222
-inflating-batches            2      2      1      2      6      4    208
-abandoned-searches           3      3      1      2      6      4    208
-absent-group-deletions       2      2      1      2      6      5    210
-silent-strangers             3      3      1      3    134      4    207
-stranger-key-updates         3      4      1      4      7      4    208
-tenant-key-updates           3      4      1      3      6      4    209
-pipelined-http               3      2      1      3      5      5    208
-unfinished-peer-hellos       2      2      1      2      5      4    207
-silent-crowd                 4      3      1      4    235      4    256
-hello-crowd                  7      7      3      7    341      7    211
-generated                   27     27     17     29     29     35    316
-filling-disks               13     14      2     15      6     15    221
+p99 in ms, beside        write  fresh    old commit  login topics groups create
+(must be under)            100    100    100    100   1000   1000   1000   1000
+none                         6      7      7      7     12     10    262      9
+explosive-pattern            4      4      1      4     11      7    214      8
+large-offset-metadata       20     26     21     25     25     17    242     21
+repeated-offset-fetch        3      3      1      3      8      4    210      6
+repeated-topic-produce       7      7      8      8     11      7    214     11
+repeated-topic-alter         4      4      2      4     10      6    209      7
+mass-topic-creation          5      5      1      5      7      4    215      4
+oversized-alter              2      2      1      2      6      4    210      4
+topic-churn                  4      4      1      3      6      5    213      5
+waiting-joins                2      2      1      2      7      4    207      4
+half-sent-requests           3      3      1      3      7      5    209      4
+unread-replies               5      5      3      4      8      4    213      4
+many-partitions              5      5      3      7      7      7    218      6
+many-members                 5      5      2      6      9     15    222      7
+inflating-batches            2      2      1      2      6      4    208      3
+abandoned-searches           3      3      1      2      6      4    208      4
+absent-group-deletions       2      2      1      2      6      5    210      4
+silent-strangers             3      3      1      3    134      4    207      3
+stranger-key-updates         3      4      1      4      7      4    208      4
+tenant-key-updates           3      4      1      3      6      4    209      4
+pipelined-http               3      2      1      3      5      5    208      5
+unfinished-peer-hellos       2      2      1      2      5      4    207      4
+silent-crowd                 4      3      1      4    235      4    256      5
+hello-crowd                  7      7      3      7    341      7    211      7
+generated                   27     27     17     29     29     35    316     33
+filling-disks               13     14      2     15      6     15    221     12
 ```
