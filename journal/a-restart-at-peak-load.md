@@ -37,8 +37,8 @@ A journal went home as soon as its own replica was in sync. So a node led eight 
 100 MB/s. Its commits went from 15 ms to between 200 and 570, and it held up its followed journals too. The compilers used
 0.4 to 0.8 of a core meanwhile, but they did so in the good restarts as well.
 
-Now `Arrivals` gives a node nothing until it is in sync everywhere, then one journal, then two a second while its commits are about as
-prompt as the median node's. Both waits are bounded. `Comeback` keeps a busy node from being ready until that is over, or the next node's
+Now `HandoverThrottle` gives a node nothing until it is in sync everywhere, then one journal, then two a second while its commits are about as
+prompt as the median node's. Both waits are bounded. `PreferredLeadershipWait` keeps a busy node from being ready until that is over, or the next node's
 journals would land on a process that has led nothing yet. So a node's turn takes 11 to 21 s, against 8 to 18 before.
 
 ## 2. No segments to reuse

@@ -15,14 +15,14 @@ The bug was also why floods did so little harm: it held a flooder to about one b
 | Shrinking it now and then to measure the bare delay, as BBR does | Nodes see each other's floods as bare delay. If they probe together instead, a cluster near its limit may never catch up. |
 | Climbing the throughput curve | The gain from a step is smaller than the noise in a tick. |
 
-**Chosen** (`Allowance`). A tenant may hold from 256 KiB to half of `window.bytes`. That grows while it holds someone back
+**Chosen** (`AdaptiveTenantLimit`). A tenant may hold from 256 KiB to half of `window.bytes`. That grows while it holds someone back
 and commits take less than the target, and shrinks when they take more. The target is twice the delay seen when nobody is
 held back or the allowance is at its least, and never under 8 ms.
 
 **Two versions failed.**
 
 1. The target crept up towards twice the delay. The allowance left its least value as soon as the target passed the delay,
-   stopped learning, and fell back. `WindowTest` found it stuck at 320 KiB with 50 ms commits.
+   stopped learning, and fell back. `InFlightWindowTest` found it stuck at 320 KiB with 50 ms commits.
 2. faa8eb4 took a disk stall of two ticks for the bare delay, and then trusted it for many seconds. It lost every comparison
    with the fixed window but one (quiet ack p99 on an eight-core virtual machine, one run each):
 
@@ -62,5 +62,5 @@ the worst of three generators:
 
 None kept up: round trips were 30 to 50 ms and the links were full, so this test was too harsh to choose by. It did show that the
 allowance gave up throughput which a fixed window got. Now only a *standing* delay counts, the least of the last five ticks, as in
-CoDel. In `WindowTest`'s model of a machine that stalls two ticks in three, the allowance stays over 4 MiB. We kept the 8 ms
+CoDel. In `InFlightWindowTest`'s model of a machine that stalls two ticks in three, the allowance stays over 4 MiB. We kept the 8 ms
 target, with which [thirty real machines](thirty-machines.md) keep up.

@@ -18,7 +18,7 @@ the absolute rate, with an idle cluster evened by count, so each step of a risin
 with 1,000,000 partitions saw 91,000 refusals with no fault; we take that to be the cause, but haven't run it again.
 
 **Now** each journal has a home, which is simply the first replica in its row, so the next controller knows it too. The
-balancer chooses homes, and sees through an absence. `Homecoming` hands journals back, lightest first, two a second. Holding
+balancer chooses homes, and sees through an absence. `PreferredLeaderRestorer` hands journals back, lightest first, two a second. Holding
 the old balancer back while a node is down would have spared the bystanders only until it returned. Weights are shares of the
 traffic, remembered through a lull, so the moves are made early, while they are cheap.
 

@@ -20,7 +20,7 @@ of the mean:
 
 **A bug.** New nodes took journals in the order of their ids, which is also the order of the benchmark's heat. Two nodes that
 joined thirty machines late both got journals 0 to 19. One held 301% of its share and fell out of 13 in-sync sets, and swaps
-passed over those journals as unhealthy. Now a new node takes a fair sample with many partners (`CountBalancer`), and what
+passed over those journals as unhealthy. Now a new node takes a fair sample with many partners (`ReplicaCountBalancer`), and what
 a swamped node lags on goes first. Growing from 3 nodes to 30 then needed no swaps, where it had needed seven.
 
 ## Strain

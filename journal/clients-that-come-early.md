@@ -18,8 +18,8 @@ That made the cluster's real faults plain, since every needless refusal now cost
 | fault | seen as | now |
 |---|---|---|
 | A consumer followed a hint before the new epoch had committed, and was refused with no newer leader to try | Partitions that left their new leader and returned to it 400 ms later: six of the eight worst stalls of a rolling restart | The fetch parks for up to 300 ms |
-| The old leader could hear of the handover before the new one | The same; I didn't tell the two apart | It keeps its clients until the successor's first message (`Farewell`) |
-| After a kill, a client asked before the controller had ruled, and was told the dead leader again | Stalls of 811, 844 and 909 ms with 1,000 partitions, though leaders served after 442, 230 and 249 ms | A node whose own link broke holds the answer until the verdict, for a second at most (`Suspicions`). The worst of ten was then 590 ms |
+| The old leader could hear of the handover before the new one | The same; I didn't tell the two apart | It keeps its clients until the successor's first message (`HandoverGracePeriod`) |
+| After a kill, a client asked before the controller had ruled, and was told the dead leader again | Stalls of 811, 844 and 909 ms with 1,000 partitions, though leaders served after 442, 230 and 249 ms | A node whose own link broke holds the answer until the verdict, for a second at most (`SuspectedNodes`). The worst of ten was then 590 ms |
 | A resignation went to a controller that was handing over, and was repeated only after 500 ms | One stall of 537 ms in 90 restarts | Requests are repeated to a new controller at once. A stopping node passes on its journals first, and nothing is balanced meanwhile |
 | A process under a second old joined the hottest journal's in-sync set | 436 and 506 ms, for that one partition | A follower streams for a second first, unless the journal needs it |
 

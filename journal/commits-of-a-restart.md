@@ -10,7 +10,7 @@ of its own, and so did each journal that went home.
 - *A least interval between commits.* It would delay the requests that writes are waiting for. Not built.
 - *Let the returning node ask for all its journals at once.* Only a leader may propose an in-sync set
   ([why](who-changes-the-in-sync-set.md)), and they are on twenty nodes. Not built.
-- *Tell the requests that can wait from those that can't.* Chosen, in `JournalRequests`.
+- *Tell the requests that can wait from those that can't.* Chosen, in `JournalRequestQueue`.
 
 A proposal that only adds a third copy waits up to 500 ms, or goes with any earlier commit that is urgent or changes a node's liveness.
 The leader's commits already wait for the joiner, so the only cost is that the node is ready a quarter of a second later on average.

@@ -18,7 +18,7 @@ entry arrives. If the replica is made leader by accepted loss, it appends them. 
 half-done copy, whose batches would never expire.
 
 Later the gap between questions was made to follow the answer's size, 16 KiB to a second and a minute at most
-(`RoomSearch`), since a state includes its producers and a disk may stay full for days.
+(`TrimPollTimer`), since a state includes its producers and a disk may stay full for days.
 
 **Found on the way.** The new system test of `retention.bytes` waited a minute in vain for its space. The `Reclaimer` stopped
 surveying when the first and last files in its queue were both up to date, and a newly closed segment could be caught

@@ -10,7 +10,7 @@
    tombstones that come in an unexpected order. A copy that stopped halfway would have to replay cleanly on top of any
    history, and we could not show that it does.
 2. *Snapshots with begin and end markers.* Needs a format of our own, and a rule for writes that fall inside one.
-3. *Fold first, replay after.* Chosen. A shard is read into a map of each key's last value (`LiveRecords`), and the
+3. *Fold first, replay after.* Chosen. A shard is read into a map of each key's last value, and the
    library is shown only that. A copy of the map, whole or in part, changes no value, so compaction needs no markers:
    append the copy, and trim once it has committed. The library counts positions of its own and never sees the copy.
 

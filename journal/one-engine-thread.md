@@ -17,7 +17,7 @@ connections, stay on the front end's own loops, and fresh reads don't pass throu
 
 **Chosen:** one thread. It also makes the whole node a deterministic function of its inputs, so the simulator runs the
 engine as it is, not just the replication rules. Batching needs no timer: sending and flushing wait until the thread has
-seen all its input (`Turn`), so they are immediate when idle and shared when busy.
+seen all its input (`SendScheduler`), so they are immediate when idle and shared when busy.
 
 **The price** is a ceiling of one core's worth of replication for each node. A machine with many cores and a disk of
 several GB/s should run several nodes.

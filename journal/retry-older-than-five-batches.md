@@ -16,7 +16,7 @@ partition meanwhile. We had taken "five" from Kafka as if it were a property of 
   for a whole request timeout. It would also cost memory for every producer.
 - Answer DUPLICATE_SEQUENCE_NUMBER to any old sequence. The client takes that for success, but without an offset. It is
   also unsafe for a producer whose history had expired and then restarted at an arbitrary sequence.
-- Look the original up in the log (`OriginalSearch`). It costs no memory and nothing on the usual path, gives the true
+- Look the original up in the log (`DuplicateBatchSearch`). It costs no memory and nothing on the usual path, gives the true
   offset, and says "saved" only of what it has seen committed. The reads are charged to the tenant.
 
 **Limits.** If the original has expired, or lies behind more than 64 MiB of other producers' data in that partition, the

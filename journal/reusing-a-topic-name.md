@@ -10,7 +10,7 @@ to the old topic in the same way. Found by reading.
 1. *Sync with the controller on every commit and offset fetch.* Commits would stop whenever the controller does, and
    writes can't afford it at all.
 2. *Send topic ids.* Only the newest clients do.
-3. *Make the rare step wait.* Chosen (`NameReuse`). Nodes report their metadata version in each pong. A recently deleted
+3. *Make the rare step wait.* Chosen (`TopicNameGuard`). Nodes report their metadata version in each pong. A recently deleted
    name is reused only once every journal has a leader that has heard of the deletion and of its own election. A leader
    that lacks the new topic then finds no name, and syncs.
 

@@ -31,7 +31,7 @@ than the leader's at the same offsets.
 - *Compare with the leader's recent entries.* They reach back seconds, and the witness may be away for minutes.
 - *Remember where epochs began.* Chosen. The journal's state keeps the last 64 (`EpochStarts`), so they pass through
   checkpoints and copies. A follower names the epoch of its last committed entry, and the leader looks that position up
-  (`Forks`).
+  (`LogDivergence`).
 
 If they differ, the follower is fed nothing, and the controller takes the leader away and empties the set, as above.
 Stopping a journal that works is harsh, but only an operator may accept loss, and its consumers need checking. Accepting it
@@ -56,5 +56,5 @@ cores, the test failed 23 times in 60. Now it must be the same flaw all three ti
 
 Nobody can copy a log with a hole, so its journal never gets the second copy that a commit needs, and `accept-loss`
 didn't help. Letting the copy skip the hole would give every replica a place where consumers stall until retention
-passes it. Instead, after accepted loss, the leader trims the partition to just past the damage (`WriteOff`). Copying
+passes it. Instead, after accepted loss, the leader trims the partition to just past the damage (`DamageTrimmer`). Copying
 already passes over what an uncommitted trim covers. The price is the sound messages before the hole.
