@@ -69,3 +69,15 @@ that it holds a forgotten topic.
 | `AdminLoadTest` | As strict: it still shows that no number was spent twice. |
 | `QuotaTest`, `StoredBytesTest` | The count has moved to the core, where `StoredBytesQuotaTest` has the refusal, the return after a deletion, and writes during a count. |
 | `GroupRollsTest`, `PassingShardErrorsTest` | Their classes are gone. `QuotaTest` still refuses one group too many, and no log of the campaigns has those errors. |
+
+## The check repeated on the final code
+
+Another reader, who had written none of the code, ran `bin/faults --thorough` with each of the 41 kinds once, in three campaigns
+side by side (seeds 8301 to 8303), on a machine that was busy with other work. Every promise was kept over 689,636 acknowledged
+writes and 116,354 look-ups by time. The longest stall was 3.1 s, and the longest wait after a lost quorum 3.7 s. No controller
+halted. `bin/simulate --seeds 8300001..8305000` had no failure. The last changes to `CatalogCacheTest` and `Invariants` were read,
+and only tighten them.
+
+One thing is unexplained. After a `ONE_WAY_DIALLING` cut had healed, the campaign waited about 38 s before its next fault, where 2 to 4 s
+is usual. Writes went on throughout and the logs say nothing, so it must have been waiting for a node to be ready, and a journal may have had
+only two replicas in sync for that long. Ten more such cuts, one with the same seed, kept every promise and didn't show it again.
