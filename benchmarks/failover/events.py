@@ -29,6 +29,11 @@ def held_by(survey, node):
     return [journal for journal in survey["journals"] if node in journal["replicas"]]
 
 
+def placement(journal):
+    """A journal's row, without the measurements that change all the time."""
+    return {key: value for key, value in journal.items() if key not in ("bytesPerSecond", "retainedBytes")}
+
+
 def moves(before, after):
     return sum(new["epoch"] - old["epoch"] for old, new in zip(before["journals"], after["journals"]))
 
@@ -127,7 +132,8 @@ def kill(cluster, load, options, controller=False):
             "journals moved by the kill": moves(before, down),
             "commits for the kill": grew("metadataCommits", down),
             "other journals changed by the kill": sum(
-                old != new for old, new in zip(before["journals"], down["journals"]) if old not in held),
+                placement(old) != placement(new)
+                for old, new in zip(before["journals"], down["journals"]) if old not in held),
             "journals moved in all": moves(before, after),
             "commits in all": grew("metadataCommits", after),
             "metadata to each other node, bytes": grew("metadataBytes", after)}

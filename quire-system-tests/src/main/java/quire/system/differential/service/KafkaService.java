@@ -38,6 +38,8 @@ public final class KafkaService implements ComparedService {
             offsets.topic.num.partitions=3
             log.index.size.max.bytes=65536
             log.segment.delete.delay.ms=1000
+            # Kafka is restarted more often than its default of 30 s, and would never close deleted topics' files.
+            log.initial.task.delay.ms=1000
             log.cleaner.dedupe.buffer.size=4194304
             # As in Quire.
             group.initial.rebalance.delay.ms=0
