@@ -27,3 +27,8 @@ third they waited 11 to 206 s, and its least disturbed pair, the last, gives 1.0
 
 Fifteen seconds after the load, the thirty nodes together used 0.37 to 0.40 of a core before, and 0.37 to 0.43 after.
 Creating their 30,000 topics took 4.8 to 6.5 s before, and 5.6 to 6.1 s after. The cost with each tenant on its own login was not compared.
+
+Failover was compared three times each, with `bin/failover --nodes 10 --partitions 50000 --rate 40000 --warmup 15 --trials 3`.
+When the controller was killed, the median stalls were 229, 237 and 209 ms before, and 317, 268 and 219 ms at 2b6cdc8. The worst
+were 487 and 631 ms. So it may be a little slower, though new leaders served as soon (197 to 227 ms, against 205 to 214).
+A returning node pulls 17% more metadata, now that records carry their lengths.
