@@ -35,7 +35,11 @@ public final class Groups implements AutoCloseable {
                                 new OffsetFetchApi(broker, coordinator).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
                         new MembershipApis(coordinator).handlers(),
-                        new GroupAdminApis(coordinator, CompleteListing.watch(broker, System::nanoTime)).handlers())
+                        new GroupAdminApis(
+                                        coordinator,
+                                        CompleteListing.watch(broker, System::nanoTime),
+                                        broker.cluster().catalog())
+                                .handlers())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -42,6 +42,9 @@ import quire.groups.coordinator.Shards;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.TopicIds;
 import quire.model.AdminCommand;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Topic;
 
@@ -143,6 +146,21 @@ class GroupProtocolsTest {
         ConsumerGroupDescribeResponseData described =
                 groups.ask(new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP)), 1);
         assertThat(described.groups().getFirst().members()).hasSize(1);
+    }
+
+    @Test
+    void aDeletedTopicIsInNobodysAssignmentEvenBeforeTheLibraryHasHeard() {
+        var joined = heartbeat(joining().setSubscribedTopicNames(List.of(TOPIC)));
+        assertThat(joined.assignment().topicPartitions()).hasSize(1);
+        ClusterState cluster = groups.broker.cluster();
+        var deletion = new Change.RemoveTopic(groups.topic(TOPIC).number());
+        cluster.apply(new ChangeSet(cluster.version() + 1, List.of(deletion)), ClusterState.Observer.NONE);
+
+        ConsumerGroupDescribeResponseData described =
+                groups.ask(new ConsumerGroupDescribeRequestData().setGroupIds(List.of(GROUP)), 1);
+        var member = described.groups().getFirst().members().getFirst();
+        assertThat(member.assignment().topicPartitions()).isEmpty();
+        assertThat(member.targetAssignment().topicPartitions()).isEmpty();
     }
 
     @Test

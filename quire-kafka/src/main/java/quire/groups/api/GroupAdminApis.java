@@ -28,6 +28,8 @@ import quire.groups.coordinator.GroupTurn;
 import quire.groups.limits.ReplyBudget;
 import quire.kafka.ApiHandler;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.TopicIds;
+import quire.model.Catalog;
 
 /** Listing, describing and deleting groups. */
 public final class GroupAdminApis {
@@ -35,10 +37,12 @@ public final class GroupAdminApis {
 
     private final Coordinator coordinator;
     private final CompleteListing listing;
+    private final Catalog catalog;
 
-    public GroupAdminApis(Coordinator coordinator, CompleteListing listing) {
+    public GroupAdminApis(Coordinator coordinator, CompleteListing listing, Catalog catalog) {
         this.coordinator = coordinator;
         this.listing = listing;
+        this.catalog = catalog;
     }
 
     public List<ApiHandler> handlers() {
@@ -77,7 +81,20 @@ public final class GroupAdminApis {
                         (id, error) -> new ConsumerGroupDescribeResponseData.DescribedGroup()
                                 .setGroupId(id)
                                 .setErrorCode(error.code()))
-                .thenApply(groups -> new ConsumerGroupDescribeResponseData().setGroups(groups));
+                .thenApply(groups -> {
+                    groups.stream().flatMap(group -> group.members().stream()).forEach(member -> {
+                        dropDeletedTopics(member.assignment());
+                        dropDeletedTopics(member.targetAssignment());
+                    });
+                    return new ConsumerGroupDescribeResponseData().setGroups(groups);
+                });
+    }
+
+    /** The library does this too, but hears of a deletion only after the client that asked for it has. */
+    private void dropDeletedTopics(ConsumerGroupDescribeResponseData.Assignment assignment) {
+        assignment.setTopicPartitions(assignment.topicPartitions().stream()
+                .filter(assigned -> TopicIds.find(catalog, null, assigned.topicId()) != null)
+                .toList());
     }
 
     private <T extends Message> CompletableFuture<List<T>> describeEach(

@@ -57,7 +57,6 @@ enum ListedDifference {
 
     // These excuse no mismatch. The test keeps clear of them, since too much would differ afterwards.
     BARE_GROUPS,
-    DELETED_IN_AN_ASSIGNMENT,
     INHERITED_SETTINGS,
     PRODUCERS_OF_DELETED_MESSAGES,
     PASSED_OVER_PARTITIONS,

@@ -149,8 +149,6 @@ final class SequencePlayer implements AutoCloseable {
         return RequestSplitter.goesToAll(request)
                 || WaitingMembers.mayWait(request)
                 || request.api() == ApiKeys.CONSUMER_GROUP_HEARTBEAT
-                || (request.api() == ApiKeys.CONSUMER_GROUP_DESCRIBE
-                        && pipeline.stream().anyMatch(SequencePlayer::changesTopics))
                 || request.body().has("sessionId")
                 || (RequestSplitter.goesToLeaders(request)
                         && pipeline.stream().anyMatch(SequencePlayer::changesTopics));
@@ -181,9 +179,6 @@ final class SequencePlayer implements AutoCloseable {
         if (requests.isEmpty() || judge.hasStopped()) {
             return;
         }
-        if (requests.stream().anyMatch(request -> request.api() == ApiKeys.CONSUMER_GROUP_DESCRIBE)) {
-            awaitAssignmentInterval();
-        }
         paced(requests.getFirst(), () -> {
             List<ObjectNode> fromQuire = quire.send(lane, requests);
             List<ObjectNode> fromKafka = kafka.send(lane, requests);
@@ -202,17 +197,12 @@ final class SequencePlayer implements AutoCloseable {
     private void paced(RequestStep request, Runnable send) {
         boolean mayAssign = request.api() == ApiKeys.CONSUMER_GROUP_HEARTBEAT || request.api() == ApiKeys.JOIN_GROUP;
         if (mayAssign) {
-            awaitAssignmentInterval();
+            Await.sleep(ASSIGNMENT_INTERVAL.minusNanos(System.nanoTime() - lastAssignmentNanos));
         }
         send.run();
         if (mayAssign) {
             lastAssignmentNanos = System.nanoTime();
         }
-    }
-
-    /** It is also time enough for the coordinator to hear of a change to the topics. */
-    private void awaitAssignmentInterval() {
-        Await.sleep(ASSIGNMENT_INTERVAL.minusNanos(System.nanoTime() - lastAssignmentNanos));
     }
 
     /** Removes what the sequence made, so that a long run's listings stay short. */
