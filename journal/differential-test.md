@@ -63,3 +63,17 @@ sides. Differences are reported when a round ends.
 The last was shrunk to four lines. Each attempt that needs a restart takes 10 s or more, and 150 s shared among several
 kinds of mismatch left the first two long. So the time now goes first to the shortest finding, and whole APIs are cut
 before single requests.
+
+## Long runs
+
+Two runs that were meant to last an hour ended after 55 and 40 minutes, and 920,000 requests, when Kafka ran out of open files.
+The likely cause is that it first clears away deleted topics 30 s after a start, and the test restarts it more often than that.
+It is now told to begin after a second, and held about 490 files through a later six-minute run. No run has yet lasted an
+unbroken hour.
+
+The first run found the race that is described above. The second found that ConsumerGroupDescribe, pipelined behind DeleteTopics,
+could still name the deleted topic in a member's assignment, because the coordinator hears of deletions on another thread. I
+first made the test wait and listed the difference. A reviewer pointed out that this broke the promise of order, and that the
+wait would hide other stale answers. So the wait is gone, and the answer is checked against the catalog.
+
+At c16482c, six runs of ten minutes side by side (seeds from 3000, 3100 and so on) sent over 600,000 requests, and found no difference.
