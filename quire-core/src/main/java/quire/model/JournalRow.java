@@ -24,7 +24,8 @@ public record JournalRow(
         List<Integer> replicas,
         List<Member> inSync,
         int leaving,
-        int lossEpoch) {
+        int lossEpoch,
+        JournalKind kind) {
     public static final int NOBODY = -1;
     public static final int COPIES = 3;
     public static final int MIN_COPIES = 2;
@@ -82,24 +83,24 @@ public record JournalRow(
     /** Makes it {@linkplain #isUnverified unverified}, in an epoch above all that were lost. */
     public JournalRow unverified(int newEpoch) {
         List<Member> members = inSync.stream().map(Member::withoutIncarnation).toList();
-        return new JournalRow(id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch);
+        return new JournalRow(id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch, kind);
     }
 
     /** For a new journal. Lost metadata may have had one with its id, whose logs and epochs must not pass for this one's. */
     public JournalRow bornIn(int era) {
-        return new JournalRow(id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era);
+        return new JournalRow(id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era, kind);
     }
 
     public JournalRow withLeader(int newLeader) {
-        return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch);
+        return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch, kind);
     }
 
     public JournalRow withInSync(List<Member> members) {
-        return new JournalRow(id, version + 1, epoch, leader, replicas, List.copyOf(members), leaving, lossEpoch);
+        return new JournalRow(id, version + 1, epoch, leader, replicas, List.copyOf(members), leaving, lossEpoch, kind);
     }
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
-        return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch);
+        return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch, kind);
     }
 
     /** Whether the {@link #newcomer} is taking over from {@code leaving}. */
@@ -134,7 +135,7 @@ public record JournalRow(
         List<Member> members = inSync.stream()
                 .map(member -> member.node() == leader ? member : Member.placeholder(member.node()))
                 .toList();
-        return new JournalRow(id, version + 1, epoch, leader, replicas, members, leaving, epoch);
+        return new JournalRow(id, version + 1, epoch, leader, replicas, members, leaving, epoch, kind);
     }
 
     public void write(ByteWriter out) {
@@ -145,7 +146,8 @@ public record JournalRow(
                 .list(replicas, (item, o) -> o.int32(item))
                 .structs(inSync, Member::write)
                 .int32(leaving)
-                .int32(lossEpoch);
+                .int32(lossEpoch)
+                .constant(kind);
     }
 
     public static JournalRow read(ByteReader in) {
@@ -157,6 +159,7 @@ public record JournalRow(
                 in.list(ByteReader::int32),
                 in.structs(Member::read),
                 in.int32(),
-                in.int32());
+                in.int32(),
+                in.constant(JournalKind.values()));
     }
 }

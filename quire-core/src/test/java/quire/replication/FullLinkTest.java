@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import quire.model.Address;
 import quire.model.Entry;
 import quire.model.Headroom;
+import quire.model.JournalKind;
 import quire.model.JournalLog;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
@@ -75,7 +76,8 @@ class FullLinkTest {
     }
 
     private JournalLeader lead() {
-        var row = new JournalRow(0, 1, 1, 0, List.of(0, 1, 2), List.of(LEADER, IN_SYNC), JournalRow.NOBODY, 0);
+        var row = new JournalRow(
+                0, 1, 1, 0, List.of(0, 1, 2), List.of(LEADER, IN_SYNC), JournalRow.NOBODY, 0, JournalKind.QUIET);
         var nodes = new TreeMap<Integer, NodeInfo>();
         for (Member member : List.of(LEADER, IN_SYNC, BEHIND)) {
             nodes.put(

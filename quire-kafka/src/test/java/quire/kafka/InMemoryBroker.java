@@ -28,6 +28,7 @@ import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Login;
 import quire.model.Member;
@@ -89,8 +90,16 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         change(new Change.Founded(42));
         addNode(NODE, port);
         for (int id = 0; id < JOURNALS; id++) {
-            change(new Change.PutJournal(
-                    new JournalRow(id, 0, 0, JournalRow.NOBODY, List.of(NODE), List.of(SELF), JournalRow.NOBODY, 0)));
+            change(new Change.PutJournal(new JournalRow(
+                    id,
+                    0,
+                    0,
+                    JournalRow.NOBODY,
+                    List.of(NODE),
+                    List.of(SELF),
+                    JournalRow.NOBODY,
+                    0,
+                    JournalKind.QUIET)));
             setLeader(id, NODE);
         }
     }

@@ -14,6 +14,7 @@ import quire.broker.ServingState;
 import quire.model.Address;
 import quire.model.Catalog;
 import quire.model.Histogram;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -44,8 +45,16 @@ final class Scene {
     /** The first replica leads. */
     Scene journal(Integer... replicas) {
         List<Member> members = Arrays.stream(replicas).map(Scene::member).toList();
-        journals.add(
-                new JournalRow(journals.size(), 1, 1, replicas[0], List.of(replicas), members, JournalRow.NOBODY, 0));
+        journals.add(new JournalRow(
+                journals.size(),
+                1,
+                1,
+                replicas[0],
+                List.of(replicas),
+                members,
+                JournalRow.NOBODY,
+                0,
+                JournalKind.QUIET));
         return this;
     }
 

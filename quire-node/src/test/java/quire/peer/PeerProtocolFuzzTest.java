@@ -18,6 +18,7 @@ import quire.model.ByteWriter;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Login;
 import quire.model.MalformedException;
@@ -55,8 +56,8 @@ public class PeerProtocolFuzzTest {
                 List.of(
                         new Change.PutNode(
                                 new NodeInfo(member, address, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)),
-                        new Change.PutJournal(
-                                new JournalRow(0, 0, 0, 1, List.of(1), List.of(member), JournalRow.NOBODY, 0)),
+                        new Change.PutJournal(new JournalRow(
+                                0, 0, 0, 1, List.of(1), List.of(member), JournalRow.NOBODY, 0, JournalKind.QUIET)),
                         new Change.PutTopic(new Topic("acme.orders", 1, 7, 0, new int[2], Map.of("retention.ms", "5"))),
                         new Change.PutTenant(
                                 new Tenant("acme", List.of(new Login("acme", "v")), Map.of(Quota.GROUPS, 1L)))));

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
@@ -50,7 +51,8 @@ public final class ReplicaPlacer {
                 chosen.stream().map(NodeInfo::id).toList(),
                 chosen.stream().map(NodeInfo::member).toList(),
                 JournalRow.NOBODY,
-                0);
+                0,
+                JournalKind.QUIET);
         count(row, 1);
         return row;
     }

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quire.model.Address;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -66,6 +67,8 @@ class PreferredLeadershipWaitTest {
         List<Member> members =
                 IntStream.of(inSync).mapToObj(id -> new Member(id, 1, 1)).toList();
         return new Topology(
-                nodes, List.of(new JournalRow(0, 1, 1, leader, List.of(1, 2, 3), members, JournalRow.NOBODY, 0)));
+                nodes,
+                List.of(new JournalRow(
+                        0, 1, 1, leader, List.of(1, 2, 3), members, JournalRow.NOBODY, 0, JournalKind.QUIET)));
     }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import quire.model.Address;
+import quire.model.JournalKind;
 import quire.model.JournalRequest.ProposeInSync;
 import quire.model.JournalRequest.Resign;
 import quire.model.JournalRow;
@@ -100,6 +101,7 @@ class JournalRequestQueueTest {
     }
 
     private static JournalRow ledByAWithB(int id) {
-        return new JournalRow(id, 1, 1, A.node(), List.of(1, 2, 3), List.of(A, B), JournalRow.NOBODY, 0);
+        return new JournalRow(
+                id, 1, 1, A.node(), List.of(1, 2, 3), List.of(A, B), JournalRow.NOBODY, 0, JournalKind.QUIET);
     }
 }

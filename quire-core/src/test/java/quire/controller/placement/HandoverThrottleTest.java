@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quire.controller.commit.PendingCommit;
 import quire.model.Address;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -29,7 +30,8 @@ class HandoverThrottleTest {
                 .forEach(member -> pending.put(new NodeInfo(
                         member, new Address("host", member.node()), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)));
         for (int id = 0; id < 2; id++) {
-            pending.put(new JournalRow(id, 1, 1, 2, List.of(1, 2, 3), members(1, 2, 3), JournalRow.NOBODY, 0));
+            pending.put(new JournalRow(
+                    id, 1, 1, 2, List.of(1, 2, 3), members(1, 2, 3), JournalRow.NOBODY, 0, JournalKind.QUIET));
         }
     }
 

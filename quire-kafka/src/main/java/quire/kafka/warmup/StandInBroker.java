@@ -17,6 +17,7 @@ import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -35,7 +36,15 @@ final class StandInBroker implements Broker {
     StandInBroker() {
         var node = new NodeInfo(SELF, new Address("localhost", 1), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
         var row = new JournalRow(
-                0, 1, journal.epoch(), SELF.node(), List.of(SELF.node()), List.of(SELF), JournalRow.NOBODY, 0);
+                0,
+                1,
+                journal.epoch(),
+                SELF.node(),
+                List.of(SELF.node()),
+                List.of(SELF),
+                JournalRow.NOBODY,
+                0,
+                JournalKind.QUIET);
         List<Change> founding = List.of(
                 new Change.Founded(1),
                 new Change.PutNode(node),
