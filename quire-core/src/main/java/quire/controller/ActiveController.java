@@ -18,6 +18,7 @@ import quire.controller.membership.DuplicateIdDetector;
 import quire.controller.membership.FailureDetector;
 import quire.controller.membership.NodeRegistrar;
 import quire.controller.placement.BalancingPolicy;
+import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
 import quire.model.Change;
 import quire.model.ChangeSet;
@@ -45,7 +46,6 @@ final class ActiveController {
     private static final int PING_TICKS = 2;
     private static final int BALANCE_TICKS = Ticks.PER_SECOND;
 
-    private final ControllerConfig config;
     private final long term;
     private final long clusterId;
     private final ClusterState state;
@@ -55,6 +55,7 @@ final class ActiveController {
     private final FailureDetector detector;
     private final LeaderElector elector;
     private final BalancingPolicy policy;
+    private final JournalPool pool;
     private final ReassignmentPlanner planner;
     private final HistoryGuard history;
     private final NodeRegistrar registrar;
@@ -78,7 +79,6 @@ final class ActiveController {
             Executor thread,
             IdFloors floors,
             DuplicateIdDetector duplicates) {
-        this.config = config;
         this.term = term;
         this.clusterId = clusterId;
         this.state = state;
@@ -87,7 +87,8 @@ final class ActiveController {
         this.thread = thread;
         this.detector = new FailureDetector(config.silenceMillis(), config.graceMillis());
         this.policy = new LoadBalancer(detector);
-        this.planner = new ReassignmentPlanner(detector, policy);
+        this.pool = new JournalPool(config.pool());
+        this.planner = new ReassignmentPlanner(detector, pool, policy);
         this.elector = new LeaderElector(detector, policy);
         this.topicNames = new TopicNameGuard(state);
         this.adminRequests = new AdminQueue(state.catalog().tenants());
@@ -225,11 +226,11 @@ final class ActiveController {
             balanceDue = false;
             balance(pending);
         }
+        List<AdminQueue.PendingReply> replies = history.hasBegunTenure() ? administer(pending) : List.of();
+        pending.journals().stream()
+                .skip(state.topology().journals().size())
+                .forEach(row -> pending.put(row.bornIn(state.lineage().era().number())));
         if (history.hasBegunTenure()) {
-            List<AdminQueue.PendingReply> replies = administer(pending);
-            pending.journals().stream()
-                    .skip(state.topology().journals().size())
-                    .forEach(row -> pending.put(row.bornIn(state.lineage().era().number())));
             commit(pending.changes(), replies);
         } else if (!pending.changes().isEmpty() || !adminRequests.isEmpty()) {
             pending.add(history.beginTenure());
@@ -272,7 +273,7 @@ final class ActiveController {
             return List.of();
         }
         AdminCommandExecutor executor = new AdminCommandExecutor(
-                state, pending, journal -> elector.acceptLoss(journal, pending), config::journalsWanted, topicNames);
+                state, pending, journal -> elector.acceptLoss(journal, pending), pool, topicNames);
         boolean isUrgent = pending.movesLeadership();
         List<AdminQueue.PendingReply> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
         // Requests that can only wait are looked at again at each tick.

@@ -48,6 +48,16 @@ public final class Catalog {
                 .toList();
     }
 
+    /** The newest first, and at no cost for those that aren't read. */
+    public Stream<Topic> newestTopicsOf(String tenant) {
+        return Stream.iterate(
+                        byTenant.lower(new Owned(tenant, Long.MAX_VALUE)),
+                        owned -> owned != null && owned.tenant().equals(tenant),
+                        byTenant::lower)
+                .map(owned -> byNumber.get(owned.number()))
+                .filter(Objects::nonNull);
+    }
+
     public @Nullable Topic topic(String name) {
         return byName.get(name);
     }

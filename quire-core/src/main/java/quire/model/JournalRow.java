@@ -30,6 +30,13 @@ public record JournalRow(
     public static final int COPIES = 3;
     public static final int MIN_COPIES = 2;
 
+    /** A new journal, which the first of these nodes leads. */
+    public static JournalRow create(int id, JournalKind kind, List<NodeInfo> nodes) {
+        List<Integer> replicas = nodes.stream().map(NodeInfo::id).toList();
+        List<Member> inSync = nodes.stream().map(NodeInfo::member).toList();
+        return new JournalRow(id, 1, 1, replicas.getFirst(), replicas, inSync, NOBODY, 0, kind);
+    }
+
     public boolean hasLeader() {
         return leader != NOBODY;
     }

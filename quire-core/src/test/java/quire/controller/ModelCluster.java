@@ -19,9 +19,12 @@ import quire.controller.commit.PendingCommit;
 import quire.controller.election.LeaderElector;
 import quire.controller.membership.FailureDetector;
 import quire.controller.placement.BalancingPolicy;
+import quire.controller.placement.JournalPool;
+import quire.controller.placement.PoolLayout;
 import quire.controller.placement.ReassignmentPlanner;
 import quire.controller.placement.ReplicaPlacer;
 import quire.model.Address;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -74,7 +77,8 @@ final class ModelCluster {
     private final FailureDetector detector = new FailureDetector(1500, 600_000);
     private final PendingCommit pending = new PendingCommit(new Topology(new TreeMap<>(), List.of()));
     private BalancingPolicy policy = new LoadBalancer(detector);
-    private ReassignmentPlanner planner = new ReassignmentPlanner(detector, policy);
+    private ReassignmentPlanner planner =
+            new ReassignmentPlanner(detector, new JournalPool(new PoolLayout.Fixed(JOURNALS)), policy);
 
     ModelCluster(int nodes, double zipf, long seed) {
         this(nodes, 3, zipf, seed);
@@ -96,8 +100,8 @@ final class ModelCluster {
     void addJournals(double zipf) {
         List<NodeInfo> running =
                 pending.nodes().stream().filter(NodeInfo::isRunning).toList();
-        ReplicaPlacer placer = new ReplicaPlacer(pending.topology());
-        IntStream.range(0, JOURNALS).forEach(id -> pending.put(placer.newJournal(id, running)));
+        ReplicaPlacer placer = new ReplicaPlacer(pending.topology(), PoolLayout.ANY_WIDTH);
+        IntStream.range(0, JOURNALS).forEach(id -> pending.put(placer.newJournal(id, JournalKind.QUIET, running)));
         double sum = IntStream.rangeClosed(1, HOT_PARTITIONS)
                 .mapToDouble(rank -> Math.pow(rank, -zipf))
                 .sum();
@@ -130,7 +134,7 @@ final class ModelCluster {
 
     void replaceController() {
         policy = new LoadBalancer(detector);
-        planner = new ReassignmentPlanner(detector, policy);
+        planner = new ReassignmentPlanner(detector, new JournalPool(new PoolLayout.Fixed(JOURNALS)), policy);
     }
 
     void forgetMoves() {

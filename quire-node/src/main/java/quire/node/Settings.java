@@ -54,8 +54,16 @@ public final class Settings {
             0,
             0,
             10_000,
-            "How many journals the cluster spreads its partitions over; 0 goes by the number of nodes. Partitions stay"
-                    + " where they were put, so set it to ten for each node that you expect to have."));
+            "How many journals the cluster has in all. Leave it at 0, which gives each node ten quiet and five hot ones as it"
+                    + " joins. With any other number, new nodes copy replicas from old ones instead."));
+
+    public static final Setting<Integer> REPLICATION_WIDTH = define(Setting.integer(
+            "replication.width",
+            4,
+            0,
+            16,
+            "How many different nodes follow the journals that one node leads, in pairs; 0 is any number, as it is when"
+                    + " `journals` is set. It applies to journals as they are made or repaired."));
 
     public static final Setting<Integer> CLIENT_THREADS = define(Setting.integer(
             "clients.threads",

@@ -16,6 +16,7 @@ import quire.controller.Controller;
 import quire.controller.ControllerConfig;
 import quire.controller.commit.Quorum;
 import quire.controller.history.IdFloors;
+import quire.controller.placement.PoolLayout;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.quorum.QuorumConfig;
@@ -55,7 +56,7 @@ final class Voter implements Quorum.Listener {
                 fuse::blow);
         Settings settings = config.settings();
         var rules = new ControllerConfig(
-                settings.get(Settings.JOURNALS),
+                PoolLayout.of(settings.get(Settings.JOURNALS), settings.get(Settings.REPLICATION_WIDTH)),
                 settings.get(Settings.FAILURE_SILENCE_MS),
                 1000L * settings.get(Settings.REBUILD_GRACE_SECONDS));
         controller.complete(new Controller(

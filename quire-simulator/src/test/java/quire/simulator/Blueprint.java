@@ -3,6 +3,7 @@ package quire.simulator;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quire.controller.placement.PoolLayout;
 
 /** What kind of cluster to simulate. Unless told otherwise: three controllers, a fast network and fast disks. */
 public final class Blueprint {
@@ -21,6 +22,8 @@ public final class Blueprint {
 
     @Nullable
     Consumer<String> trace;
+
+    private @Nullable PoolLayout pool;
 
     Blueprint(int nodes) {
         this.nodes = nodes;
@@ -46,6 +49,20 @@ public final class Blueprint {
     public Blueprint journalsPerNode(int count) {
         journalsPerNode = count;
         return this;
+    }
+
+    /** Journals as real clusters have them, with two for groups. Otherwise there is a {@link JournalPerPartition}. */
+    public Blueprint pool(int quietPerNode, int hotPerNode) {
+        return pool(new PoolLayout.PerNode(quietPerNode, hotPerNode, 2, 4));
+    }
+
+    public Blueprint pool(PoolLayout layout) {
+        pool = layout;
+        return this;
+    }
+
+    PoolLayout layout() {
+        return pool != null ? pool : new JournalPerPartition(journalsPerNode);
     }
 
     /** How long a node may be gone before its replicas are rebuilt elsewhere. */

@@ -92,7 +92,7 @@ final class NodeProcess implements Host {
     }
 
     private void startController(Blueprint blueprint) {
-        var config = new ControllerConfig(0, blueprint.journalsPerNode, SILENCE_MILLIS, blueprint.graceMillis);
+        var config = new ControllerConfig(blueprint.layout(), SILENCE_MILLIS, blueprint.graceMillis);
         quorum = cluster.consensus.join(this);
         var floors = new IdFloors(cluster::wallMillis, new SplittableRandom(member.incarnation()));
         controller = new Controller(config, quorum, this, control, floors);

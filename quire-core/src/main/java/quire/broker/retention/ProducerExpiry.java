@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.replica.ControlLog;
 import quire.model.Catalog;
 import quire.model.ClusterState;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Payload;
 import quire.model.Topic;
@@ -55,9 +56,12 @@ public final class ProducerExpiry {
 
     private int maxProducersPerJournal() {
         Topology topology = cluster.topology();
-        return Math.max(1, (int) ((long) maxProducersPerNode
-                * topology.nodes().size()
-                / (JournalRow.COPIES * topology.journals().size())));
+        // No producer writes to a group journal.
+        long journals = topology.journals().stream()
+                .filter(row -> row.kind() != JournalKind.GROUPS)
+                .count();
+        return Math.max(1, (int)
+                ((long) maxProducersPerNode * topology.nodes().size() / (JournalRow.COPIES * Math.max(1, journals))));
     }
 
     /** An earlier leader may have known of a topic that this node has yet to hear of. That counts as a tenant of its own. */

@@ -3,8 +3,8 @@ package quire.controller.admin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import quire.controller.commit.PendingCommit;
+import quire.controller.placement.JournalPool;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
@@ -29,18 +29,17 @@ public final class AdminCommandExecutor {
 
     /**
      * @param acceptLoss elects a leader for the journal of that id from whatever logs are left
-     * @param journalsWanted how many journals a cluster of so many nodes should have
      */
     public AdminCommandExecutor(
             ClusterState state,
             PendingCommit pending,
             IntFunction<AdminResult> acceptLoss,
-            IntUnaryOperator journalsWanted,
+            JournalPool pool,
             TopicNameGuard topicNames) {
         this.topicNames = topicNames;
         this.pending = pending;
         this.acceptLoss = acceptLoss;
-        this.catalog = new CatalogEditor(state.catalog(), pending, journalsWanted, topicNames::deleting);
+        this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
         this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending);
         this.nextProducerId = state.nextProducerId();
     }

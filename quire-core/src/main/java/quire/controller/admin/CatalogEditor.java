@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.controller.commit.PendingCommit;
+import quire.controller.placement.JournalPool;
 import quire.controller.placement.PartitionAssigner;
 import quire.model.AdminCommand.ConfigureTopic;
 import quire.model.AdminCommand.CreateTopic;
@@ -41,12 +41,11 @@ final class CatalogEditor {
     private long partitionCount;
 
     /** @param onDeletion is given the name of each topic that it deletes */
-    CatalogEditor(
-            Catalog catalog, PendingCommit pending, IntUnaryOperator journalsWanted, Consumer<String> onDeletion) {
+    CatalogEditor(Catalog catalog, PendingCommit pending, JournalPool pool, Consumer<String> onDeletion) {
         this.onDeletion = onDeletion;
         this.catalog = catalog;
         this.pending = pending;
-        this.assigner = new PartitionAssigner(catalog, pending, journalsWanted);
+        this.assigner = new PartitionAssigner(catalog, pending, pool);
         this.nextTopicNumber = catalog.nextTopicNumber();
         this.partitionCount = catalog.partitionCount();
     }
@@ -155,9 +154,7 @@ final class CatalogEditor {
         }
         if (!assigner.canPick()) {
             return AdminResult.refused(
-                    Code.TOO_FEW_NODES,
-                    "a topic needs three running nodes, but there are "
-                            + assigner.workers().size());
+                    Code.TOO_FEW_NODES, "a topic needs three running nodes, but there are " + assigner.workers());
         }
         return AdminResult.OK;
     }
@@ -171,7 +168,16 @@ final class CatalogEditor {
     private Topic grown(Topic topic, int partitions) {
         partitionsByTenant.computeIfPresent(topic.tenant(), (_, count) -> count + partitions - topic.partitionCount());
         partitionCount += partitions - topic.partitionCount();
-        return assigner.grow(topic, partitions);
+        return assigner.grow(topic, partitions, newestTopicsOf(topic.tenant()));
+    }
+
+    /** Lazy, so that a tenant's thousands of older topics cost nothing. */
+    private Stream<Topic> newestTopicsOf(String tenant) {
+        return Stream.concat(
+                        createdByTenant.getOrDefault(tenant, List.of()).reversed().stream(),
+                        catalog.newestTopicsOf(tenant))
+                .map(topic -> current(topic.number()))
+                .filter(Objects::nonNull);
     }
 
     private @Nullable Topic current(long number) {

@@ -1,76 +1,155 @@
 package quire.controller.placement;
 
-import java.util.ArrayList;
-import java.util.Comparator;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quire.controller.commit.PendingCommit;
 import quire.model.Catalog;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
-import quire.model.NodeInfo;
 import quire.model.Topic;
 
-/** Finds one commit's new partitions their journals, and makes journals until the cluster has as many as it should. */
+/**
+ * Finds one commit's new partitions their journals. They are born together, so that a quiet tenant talks to one node: a
+ * small topic in one journal, with its tenant's other topics, and a large one in groups on different nodes.
+ */
 public final class PartitionAssigner {
-    private record Fill(int journal, int partitions) {}
-
     private final PendingCommit pending;
-    private final IntUnaryOperator journalsWanted;
-    private final PriorityQueue<Fill> emptiestFirst =
-            new PriorityQueue<>(Comparator.comparingInt(Fill::partitions).thenComparingInt(Fill::journal));
-    private @Nullable ReplicaPlacer placer;
+    private final JournalPool pool;
+    private final int together;
+    private final Int2IntOpenHashMap held = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap led = new Int2IntOpenHashMap();
+    private long partitionCount;
 
-    /** @param journalsWanted how many journals a cluster of so many nodes should have */
-    public PartitionAssigner(Catalog catalog, PendingCommit pending, IntUnaryOperator journalsWanted) {
+    public PartitionAssigner(Catalog catalog, PendingCommit pending, JournalPool pool) {
         this.pending = pending;
-        this.journalsWanted = journalsWanted;
-        pending.journals().forEach(row -> emptiestFirst.add(new Fill(row.id(), catalog.partitionsIn(row.id()))));
+        this.pool = pool;
+        this.together = pool.layout().partitionsTogether();
+        this.partitionCount = catalog.partitionCount();
+        for (JournalRow row : pending.topology().journals()) {
+            if (row.kind() == JournalKind.QUIET) {
+                count(row, catalog.partitionsIn(row.id()));
+            }
+        }
     }
 
     /** Whether there is a journal, or nodes enough to make one. */
     public boolean canPick() {
-        return !emptiestFirst.isEmpty() || workers().size() >= JournalRow.COPIES;
+        return !pending.topology().journals().isEmpty() || workers() >= JournalRow.COPIES;
     }
 
-    /** Takes the emptiest journals, each once before any twice, so that a topic's partitions are spread. */
-    public Topic grow(Topic topic, int partitions) {
+    public int workers() {
+        return JournalPool.workers(pending.topology()).size();
+    }
+
+    /** @param siblings the tenant's topics, the newest first. Only a few are read. */
+    public Topic grow(Topic topic, int partitions, Stream<Topic> siblings) {
+        int had = topic.partitionCount();
         int[] journals = new int[partitions];
-        List<Fill> used = new ArrayList<>();
-        List<NodeInfo> workers = workers();
-        for (int index = 0; index < partitions; index++) {
-            if (index < topic.partitionCount()) {
-                journals[index] = topic.journalOf(index);
-                continue;
+        Arrays.setAll(journals, index -> index < had ? topic.journalOf(index) : JournalRow.NOBODY);
+        partitionCount += partitions - had;
+        pool.replenish(pending, partitionCount);
+        if (topic.name().equals(Topic.GROUPS)) {
+            pool.addGroupJournals(pending, partitions);
+            List<JournalRow> own = journalsOf(JournalKind.GROUPS);
+            if (own.isEmpty()) {
+                spread(journals, had, 1);
+            } else {
+                IntStream.range(had, partitions)
+                        .forEach(shard ->
+                                journals[shard] = own.get(shard % own.size()).id());
             }
-            addJournalIfDue(workers);
-            if (emptiestFirst.isEmpty()) {
-                emptiestFirst.addAll(used);
-                used.clear();
-            }
-            Fill emptiest = emptiestFirst.remove();
-            journals[index] = emptiest.journal();
-            used.add(new Fill(emptiest.journal(), emptiest.partitions() + 1));
+            return topic.withJournals(journals);
         }
-        emptiestFirst.addAll(used);
+        int home = had > 0 ? homeWithRoom(topic, partitions - had) : tenantsHome(topic, partitions, siblings);
+        if (home != JournalRow.NOBODY && pending.topology().journal(home).hasLeader()) {
+            place(journals, had, partitions, pending.topology().journal(home));
+        } else {
+            spread(journals, had, together);
+        }
         return topic.withJournals(journals);
     }
 
-    private void addJournalIfDue(List<NodeInfo> workers) {
-        int count = pending.topology().journals().size();
-        if (workers.size() >= JournalRow.COPIES && count < journalsWanted.applyAsInt(workers.size())) {
-            if (placer == null) {
-                placer = new ReplicaPlacer(pending.topology());
-            }
-            pending.put(placer.newJournal(count, workers));
-            emptiestFirst.add(new Fill(count, 0));
+    /** That of the topic's last group of partitions, if so many more fit in it. */
+    private int homeWithRoom(Topic topic, int added) {
+        int last = topic.partitionCount() - 1;
+        int home = homeOf(topic, last);
+        long group = IntStream.rangeClosed(0, Math.min(last, together))
+                .takeWhile(back -> homeOf(topic, last - back) == home)
+                .count();
+        return group + added <= together ? home : JournalRow.NOBODY;
+    }
+
+    /** Where the tenant's newest small topic lives. Topics that name no tenant have nothing to do with each other. */
+    private int tenantsHome(Topic topic, int partitions, Stream<Topic> siblings) {
+        if (partitions > together || topic.tenant().equals(Topic.DEFAULT_TENANT)) {
+            return JournalRow.NOBODY;
+        }
+        // Beyond this its topics begin another home, or one tenant could fill a journal.
+        int most = together * together;
+        List<Topic> small = siblings.limit(most + 1L)
+                .filter(other -> other.partitionCount() > 0 && other.partitionCount() <= together)
+                .toList();
+        if (small.isEmpty()) {
+            return JournalRow.NOBODY;
+        }
+        int home = homeOf(small.getFirst(), 0);
+        int there = small.stream()
+                .filter(other -> homeOf(other, 0) == home)
+                .mapToInt(Topic::partitionCount)
+                .sum();
+        return there + partitions <= most ? home : JournalRow.NOBODY;
+    }
+
+    private int homeOf(Topic topic, int index) {
+        return topic.journalOf(index);
+    }
+
+    /** In groups of equal size, to the emptiest journals, and to each leader once before any twice. */
+    private void spread(int[] journals, int from, int groupSize) {
+        List<JournalRow> quiet = journalsOf(JournalKind.QUIET);
+        Int2IntOpenHashMap turns = new Int2IntOpenHashMap();
+        int next = from;
+        for (int groups = Math.ceilDiv(journals.length - from, groupSize); groups > 0; groups--) {
+            JournalRow row = emptiest(quiet, turns);
+            int end = next + Math.ceilDiv(journals.length - next, groups);
+            place(journals, next, end, row);
+            turns.addTo(row.preferredLeader(), 1);
+            next = end;
         }
     }
 
-    public List<NodeInfo> workers() {
-        return pending.topology().nodes().values().stream()
-                .filter(NodeInfo::takesWork)
+    private JournalRow emptiest(List<JournalRow> rows, Int2IntOpenHashMap turns) {
+        return Collections.min(rows, (one, other) -> compare(one, other, turns));
+    }
+
+    private int compare(JournalRow one, JournalRow other, Int2IntOpenHashMap turns) {
+        if (one.hasLeader() != other.hasLeader()) {
+            return one.hasLeader() ? -1 : 1;
+        }
+        int order = turns.get(one.preferredLeader()) - turns.get(other.preferredLeader());
+        if (order == 0) {
+            order = held.get(one.id()) - held.get(other.id());
+        }
+        return order != 0 ? order : led.get(one.preferredLeader()) - led.get(other.preferredLeader());
+    }
+
+    private void place(int[] journals, int from, int to, JournalRow row) {
+        Arrays.fill(journals, from, to, row.id());
+        count(row, to - from);
+    }
+
+    private void count(JournalRow row, int partitions) {
+        held.addTo(row.id(), partitions);
+        led.addTo(row.preferredLeader(), partitions);
+    }
+
+    private List<JournalRow> journalsOf(JournalKind kind) {
+        return pending.topology().journals().stream()
+                .filter(row -> row.kind() == kind)
                 .toList();
     }
 }

@@ -8,18 +8,20 @@ import quire.protocol.ControlMessage.Yield;
 import quire.protocol.NodeReport;
 
 /**
- * Takes a second's steps in all that can wait: repair first, then returns to preferred leaders, then balancing. What can't
+ * Takes a second's steps in all that can wait: journals for new nodes, repair, returns to preferred leaders, then balancing. What can't
  * wait, a journal without a leader, is the business of elections.
  */
 public final class ReassignmentPlanner {
+    private final JournalPool pool;
     private final BalancingPolicy policy;
     private final PreferredLeaderRestorer restorer;
     private final ReplicaMover mover;
 
-    public ReassignmentPlanner(FailureDetector detector, BalancingPolicy policy) {
+    public ReassignmentPlanner(FailureDetector detector, JournalPool pool, BalancingPolicy policy) {
+        this.pool = pool;
         this.policy = policy;
         this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf);
-        this.mover = new ReplicaMover(detector, policy::weightOf);
+        this.mover = new ReplicaMover(detector, pool, policy::weightOf);
     }
 
     public void report(int node, NodeReport report) {
@@ -30,6 +32,7 @@ public final class ReassignmentPlanner {
 
     /** Called about once a second. Returns the leaders to ask to step aside. */
     public List<Yield> plan(PendingCommit pending) {
+        pool.review(pending);
         policy.measure(pending.topology());
         List<Yield> yields = new ArrayList<>(mover.advance(pending));
         // A share of nothing is not a number, and a node measured so would never again be found short of its own.

@@ -7,26 +7,30 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
- * Chooses which replicas a node that holds too few should take: a fair sample of the load, with many different partners.
+ * Chooses which replicas of one kind a node that holds too few should take: a fair sample of the load.
  * Journals that were made together tend to be hot together, so their order is the one thing not to go by.
  */
 final class ReplicaCountBalancer {
     record ReplicaMove(JournalRow row, NodeInfo source) {}
 
     private final Topology topology;
+    private final JournalKind kind;
     private final ReplicaPlacer placer;
     private final ToDoubleFunction<JournalRow> weights;
 
     /** How much more a node's replicas weigh than as many average ones. */
     private final Int2DoubleOpenHashMap surplus = new Int2DoubleOpenHashMap();
 
-    ReplicaCountBalancer(Topology topology, ReplicaPlacer placer, ToDoubleFunction<JournalRow> weights) {
+    ReplicaCountBalancer(
+            Topology topology, JournalKind kind, ReplicaPlacer placer, ToDoubleFunction<JournalRow> weights) {
         this.topology = topology;
+        this.kind = kind;
         this.placer = placer;
         this.weights = weights;
         for (JournalRow row : topology.journals()) {
@@ -39,11 +43,13 @@ final class ReplicaCountBalancer {
     /** The caller is to begin the move. */
     Optional<ReplicaMove> takeFor(NodeInfo target) {
         Optional<ReplicaMove> best = topology.journals().stream()
+                .filter(row -> row.kind() == kind)
                 .flatMap(row -> movesOf(row, target))
                 .min(Comparator.comparingLong((ReplicaMove move) ->
                                 ReplicaPlacer.bunching(move.row(), move.source(), target, topology))
                         .thenComparingInt(
-                                move -> -placer.replicasOn(move.source().id()))
+                                move -> -placer.replicasOn(move.source().id(), kind))
+                        .thenComparing(move -> !spreadsCoordinators(move, target))
                         .thenComparingDouble(move -> drawbacks(move, target))
                         .thenComparingInt(
                                 move -> HashCommon.murmurHash3(31 * move.row().id() + target.id())));
@@ -56,7 +62,7 @@ final class ReplicaCountBalancer {
 
     private Stream<ReplicaMove> movesOf(JournalRow row, NodeInfo target) {
         return row.replicas().stream()
-                .filter(source -> placer.replicasOn(source) >= placer.replicasOn(target.id()) + 2)
+                .filter(source -> placer.replicasOn(source, kind) >= placer.replicasOn(target.id(), kind) + 2)
                 .filter(_ -> !row.isMoving()
                         && row.hasLeader()
                         && topology.inSyncNodes(row).size() == JournalRow.COPIES)
@@ -65,13 +71,21 @@ final class ReplicaCountBalancer {
                 .map(source -> new ReplicaMove(row, source));
     }
 
-    /** Unevenness of load, partners that the target has already, and a handover if the source leads. */
+    /** A newcomer leads in place of the replica that it relieves. Handovers alone might not bring each node a group journal. */
+    private boolean spreadsCoordinators(ReplicaMove move, NodeInfo target) {
+        int source = move.source().id();
+        boolean handsOver = source == move.row().leader();
+        return kind == JournalKind.GROUPS
+                && handsOver == (placer.ledBy(source, kind) >= placer.ledBy(target.id(), kind) + 2);
+    }
+
+    /** Unevenness of load, unsuitable partners, and a handover if the source leads. */
     private double drawbacks(ReplicaMove move, NodeInfo target) {
         int source = move.source().id();
         double extra = weights.applyAsDouble(move.row()) - 1;
         List<Integer> staying = move.row().replicasBut(source);
         return extra * (surplus.get(target.id()) - surplus.get(source) + extra)
-                + placer.overlap(target.id(), staying)
+                + placer.drawback(target.id(), staying)
                 + (source == move.row().preferredLeader() ? 1 : 0);
     }
 }

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
 import quire.controller.membership.FailureDetector;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -24,24 +27,38 @@ import quire.protocol.ControlMessage.Yield;
 import quire.protocol.NodeReport;
 
 /**
- * Moves replicas off nodes that are gone or being decommissioned, and onto new ones. A move adds the new replica first,
+ * Moves replicas off nodes that are gone or being decommissioned, and onto those that hold too few. A move adds the new replica first,
  * and lives in the journal's row, so any later controller can finish it.
  */
 final class ReplicaMover {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaMover.class);
     private static final int MOVES_PER_NODE = 4;
 
+    /** Far more tenants and groups depend on the first two, and a hot journal takes longest to copy. */
+    private static final List<JournalKind> BY_URGENCY = List.of(JournalKind.GROUPS, JournalKind.QUIET, JournalKind.HOT);
+
     private final FailureDetector detector;
+    private final JournalPool pool;
     private final ToDoubleFunction<JournalRow> weights;
     private final Map<Integer, List<Integer>> damagedByNode = new HashMap<>();
+    private final Set<Integer> full = new HashSet<>();
 
-    ReplicaMover(FailureDetector detector, ToDoubleFunction<JournalRow> weights) {
+    /** The nodes that are taking over the share of one that has gone. */
+    private final Set<Integer> successors = new HashSet<>();
+
+    ReplicaMover(FailureDetector detector, JournalPool pool, ToDoubleFunction<JournalRow> weights) {
         this.detector = detector;
+        this.pool = pool;
         this.weights = weights;
     }
 
     void report(int node, NodeReport report) {
         damagedByNode.put(node, report.holed());
+        if (report.hasRoom()) {
+            full.remove(node);
+        } else {
+            full.add(node);
+        }
     }
 
     /** Returns the leaders that must step aside before their replicas can go. */
@@ -119,15 +136,39 @@ final class ReplicaMover {
     }
 
     private void begin(PendingCommit pending, Int2IntOpenHashMap arriving) {
-        ReplicaPlacer placer = new ReplicaPlacer(pending.topology());
+        ReplicaPlacer placer =
+                new ReplicaPlacer(pending.topology(), pool.layout().width());
         List<NodeInfo> trusted =
                 pending.nodes().stream().filter(detector::isTrusted).toList();
-        for (JournalRow row : pending.journals()) {
-            if (!row.isMoving() && row.hasLeader()) {
-                evacuate(row, pending, trusted, placer, arriving);
+        for (JournalKind kind : BY_URGENCY) {
+            for (JournalRow row : pending.journals()) {
+                if (row.kind() == kind && !row.isMoving() && row.hasLeader()) {
+                    evacuate(row, pending, trusted, placer, arriving);
+                }
             }
         }
-        evenCounts(pending, trusted, placer, arriving);
+        noteSuccessors(pending.topology(), trusted, placer);
+        for (JournalKind kind : BY_URGENCY) {
+            evenCounts(kind, pending, trusted, placer, arriving);
+        }
+        successors.retainAll(arriving.keySet());
+    }
+
+    /** A node that joins a cluster which was once larger gets no new journals, since there are enough. */
+    private void noteSuccessors(Topology topology, List<NodeInfo> trusted, ReplicaPlacer placer) {
+        if (pool.layout().followsNodes() && !pool.isShort(topology)) {
+            int own = pool.layout().wanted(JournalKind.QUIET, 1, 0);
+            trusted.stream()
+                    .map(NodeInfo::id)
+                    .filter(node -> placer.replicasOn(node, JournalKind.QUIET) < own)
+                    .forEach(successors::add);
+        }
+    }
+
+    /** Copying tenants' history for balance's sake is slower than waiting for it to expire, so it is the last resort. */
+    private boolean mayTake(NodeInfo node, JournalKind kind) {
+        return !full.contains(node.id())
+                && (kind == JournalKind.GROUPS || !pool.layout().followsNodes() || successors.contains(node.id()));
     }
 
     private void evacuate(
@@ -144,8 +185,8 @@ final class ReplicaMover {
                 .toList();
         for (NodeInfo source : sources) {
             List<Integer> staying = row.replicasBut(source.id());
-            Optional<NodeInfo> target =
-                    placer.bestBeside(staying, trusted).filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
+            Optional<NodeInfo> target = placer.bestBeside(staying, row.kind(), trusted)
+                    .filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
             if (target.isPresent()) {
                 start(row, source, target.get(), pending, placer);
                 arriving.addTo(target.get().id(), 1);
@@ -155,20 +196,26 @@ final class ReplicaMover {
     }
 
     private void evenCounts(
-            PendingCommit pending, List<NodeInfo> trusted, ReplicaPlacer placer, Int2IntOpenHashMap arriving) {
-        IntSummaryStatistics counts =
-                trusted.stream().mapToInt(node -> placer.replicasOn(node.id())).summaryStatistics();
-        ReplicaCountBalancer balancer = new ReplicaCountBalancer(pending.topology(), placer, weights);
+            JournalKind kind,
+            PendingCommit pending,
+            List<NodeInfo> trusted,
+            ReplicaPlacer placer,
+            Int2IntOpenHashMap arriving) {
+        IntSummaryStatistics counts = trusted.stream()
+                .mapToInt(node -> placer.replicasOn(node.id(), kind))
+                .summaryStatistics();
+        ReplicaCountBalancer balancer = new ReplicaCountBalancer(pending.topology(), kind, placer, weights);
         List<NodeInfo> open = new ArrayList<>(trusted);
-        open.removeIf(node -> placer.replicasOn(node.id()) + 2 > counts.getMax());
+        open.removeIf(node -> !mayTake(node, kind) || placer.replicasOn(node.id(), kind) + 2 > counts.getMax());
         boolean anyWaiting = false;
         while (!open.isEmpty()) {
-            NodeInfo target = Collections.min(open, Comparator.comparingInt(node -> placer.replicasOn(node.id())));
+            NodeInfo target =
+                    Collections.min(open, Comparator.comparingInt(node -> placer.replicasOn(node.id(), kind)));
             anyWaiting |= arriving.get(target.id()) >= MOVES_PER_NODE;
             // What it took beyond its share while an emptier node was busy, it would only have to pass on.
-            boolean mayTake = arriving.get(target.id()) < MOVES_PER_NODE
-                    && !(anyWaiting && placer.replicasOn(target.id()) >= counts.getAverage());
-            Optional<ReplicaCountBalancer.ReplicaMove> move = mayTake ? balancer.takeFor(target) : Optional.empty();
+            boolean isFree = arriving.get(target.id()) < MOVES_PER_NODE
+                    && !(anyWaiting && placer.replicasOn(target.id(), kind) >= counts.getAverage());
+            Optional<ReplicaCountBalancer.ReplicaMove> move = isFree ? balancer.takeFor(target) : Optional.empty();
             if (move.isPresent()) {
                 start(move.get().row(), move.get().source(), target, pending, placer);
                 arriving.addTo(target.id(), 1);
@@ -184,9 +231,9 @@ final class ReplicaMover {
                 row.id(),
                 Math.round(10 * weights.applyAsDouble(row)) / 10.0,
                 source.id(),
-                mustLeave(source) ? "is gone or going" : "holds " + placer.replicasOn(source.id()),
+                mustLeave(source) ? "is gone or going" : "holds " + placer.replicasOn(source.id(), row.kind()),
                 target.id(),
-                placer.replicasOn(target.id()));
+                placer.replicasOn(target.id(), row.kind()));
         JournalRow moving = row.withMove(source.id(), target.id());
         placer.replace(row, moving);
         pending.put(moving);

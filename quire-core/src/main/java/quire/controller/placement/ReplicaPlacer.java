@@ -8,70 +8,96 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 
-/** Chooses nodes for replicas: across racks, on the least loaded, and so that one node's loss spreads over many. */
+/**
+ * Chooses nodes for single replicas: across racks, and on those that hold the fewest of the journal's kind. Where the width
+ * is limited it favours the nodes that follow the leader already, and elsewhere those that have least to do with it.
+ */
 public final class ReplicaPlacer {
+    /**
+     * How many more replicas than the emptiest node a leader's own follower may hold, and still be given the next. Were there
+     * no limit, a lost node would be rebuilt on two or three others, which would take longer and leave them overloaded.
+     */
+    private static final double LOYALTY = 2.5;
+
+    private record Holder(int node, JournalKind kind) {}
+
     private final Topology topology;
+    private final boolean narrow;
     private final Int2IntOpenHashMap replicas = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap led = new Int2IntOpenHashMap();
+    private final Map<Holder, Integer> replicasByKind = new HashMap<>();
+    private final Map<Holder, Integer> ledByKind = new HashMap<>();
     private final Map<List<Integer>, Integer> sharedJournals = new HashMap<>();
 
-    /** By leader and follower. One link carries only so much, so hot journals should seldom meet on one. */
+    /** By leader and follower. */
     private final Map<List<Integer>, Integer> feeds = new HashMap<>();
 
-    public ReplicaPlacer(Topology topology) {
+    public ReplicaPlacer(Topology topology, int width) {
         this.topology = topology;
+        this.narrow = width != PoolLayout.ANY_WIDTH;
         topology.journals().forEach(row -> count(row, 1));
     }
 
-    int replicasOn(int node) {
-        return replicas.get(node);
+    int replicasOn(int node, JournalKind kind) {
+        return replicasByKind.getOrDefault(new Holder(node, kind), 0);
+    }
+
+    int ledBy(int node, JournalKind kind) {
+        return ledByKind.getOrDefault(new Holder(node, kind), 0);
     }
 
     /** Needs at least three candidates. */
-    public JournalRow newJournal(int id, List<NodeInfo> candidates) {
+    public JournalRow newJournal(int id, JournalKind kind, List<NodeInfo> candidates) {
         NodeInfo leader = Collections.min(
                 candidates,
-                Comparator.comparingInt((NodeInfo node) -> led.get(node.id()))
-                        .thenComparingInt(node -> replicasOn(node.id())));
+                Comparator.comparingInt((NodeInfo node) -> ledBy(node.id(), kind))
+                        .thenComparingInt(node -> led.get(node.id()))
+                        .thenComparingInt(node -> replicasOn(node.id(), kind))
+                        .thenComparingInt(node -> replicas.get(node.id())));
         List<NodeInfo> chosen = new ArrayList<>(List.of(leader));
         while (chosen.size() < JournalRow.COPIES) {
-            chosen.add(bestBeside(chosen.stream().map(NodeInfo::id).toList(), candidates)
+            chosen.add(bestBeside(chosen.stream().map(NodeInfo::id).toList(), kind, candidates)
                     .orElseThrow());
         }
-        JournalRow row = new JournalRow(
-                id,
-                1,
-                1,
-                leader.id(),
-                chosen.stream().map(NodeInfo::id).toList(),
-                chosen.stream().map(NodeInfo::member).toList(),
-                JournalRow.NOBODY,
-                0,
-                JournalKind.QUIET);
+        JournalRow row = JournalRow.create(id, kind, chosen);
         count(row, 1);
         return row;
     }
 
-    Optional<NodeInfo> bestBeside(List<Integer> others, List<NodeInfo> candidates) {
+    /** @param others the journal's other replicas, its leader first */
+    Optional<NodeInfo> bestBeside(List<Integer> others, JournalKind kind, List<NodeInfo> candidates) {
+        // Group journals are so few that they must be spread exactly.
+        double loyalty = kind == JournalKind.GROUPS ? 0.5 : LOYALTY;
         return candidates.stream()
                 .filter(node -> !others.contains(node.id()))
                 .min(Comparator.comparingLong((NodeInfo node) -> sharingRack(node, others, topology))
-                        .thenComparingInt(node -> replicasOn(node.id()))
-                        .thenComparingInt(node -> overlap(node.id(), others))
+                        .thenComparingDouble(node -> replicasOn(node.id(), kind)
+                                - (narrow && follows(node.id(), others.getFirst()) ? loyalty : 0))
+                        .thenComparingInt(node -> replicas.get(node.id()))
+                        .thenComparingInt(node -> drawback(node.id(), others))
                         .thenComparingInt(node -> -led.get(node.id())));
     }
 
-    /** How many journals it shares with the others already. Those in which it follows the first count thrice. */
-    int overlap(int node, List<Integer> others) {
-        return 2 * feeds.getOrDefault(List.of(others.getFirst(), node), 0)
-                + others.stream()
-                        .mapToInt(other -> sharedJournals.getOrDefault(List.of(node, other), 0))
-                        .sum();
+    private boolean follows(int node, int leader) {
+        return feeds.getOrDefault(List.of(leader, node), 0) > 0;
+    }
+
+    /**
+     * How ill a node suits these others. With a limited width, that is how many of them it doesn't know yet. Without, it is how
+     * many journals it shares with them, since one link carries only so much. The link from the leader counts thrice.
+     */
+    int drawback(int node, List<Integer> others) {
+        int fed = feeds.getOrDefault(List.of(others.getFirst(), node), 0);
+        IntStream shared = others.stream().mapToInt(other -> sharedJournals.getOrDefault(List.of(node, other), 0));
+        return narrow
+                ? (fed == 0 ? 2 : 0) + (int) shared.filter(count -> count == 0).count()
+                : 2 * fed + shared.sum();
     }
 
     /** Whether the target has no replica of the journal, and its taking the source's would not bunch them in a rack. */
@@ -85,7 +111,7 @@ public final class ReplicaPlacer {
         return sharingRack(target, staying, topology) - sharingRack(source, staying, topology);
     }
 
-    private static long sharingRack(NodeInfo node, List<Integer> others, Topology topology) {
+    static long sharingRack(NodeInfo node, List<Integer> others, Topology topology) {
         return node.rack().isEmpty()
                 ? 0
                 : others.stream()
@@ -102,9 +128,14 @@ public final class ReplicaPlacer {
     /** A replica that is on its way out already counts as gone. */
     private void count(JournalRow row, int sign) {
         led.addTo(row.leader(), sign);
+        ledByKind.merge(
+                new Holder(row.leader() == row.leaving() && row.isMoving() ? row.newcomer() : row.leader(), row.kind()),
+                sign,
+                Integer::sum);
         for (int node : row.replicas()) {
             if (node != row.leaving()) {
                 replicas.addTo(node, sign);
+                replicasByKind.merge(new Holder(node, row.kind()), sign, Integer::sum);
                 feeds.merge(List.of(row.preferredLeader(), node), sign, Integer::sum);
                 row.replicas().forEach(other -> sharedJournals.merge(List.of(node, other), sign, Integer::sum));
             }

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.controller.commit.PendingCommit;
+import quire.controller.placement.JournalPool;
+import quire.controller.placement.PoolLayout;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult.Code;
@@ -49,7 +51,7 @@ class TenantEditorTest {
     /** All in one commit, which travels as bytes. */
     private List<Code> commit(AdminCommand... commands) {
         var pending = new PendingCommit(state.topology());
-        var topics = new CatalogEditor(state.catalog(), pending, nodes -> 1500 * nodes, _ -> {});
+        var topics = new CatalogEditor(state.catalog(), pending, new JournalPool(PoolLayout.of(0, 4)), _ -> {});
         var tenants = new TenantEditor(state.catalog().tenants(), topics, pending);
         List<Code> codes = new ArrayList<>();
         for (AdminCommand command : commands) {
