@@ -89,12 +89,13 @@ class LayeringTest {
         brokerPartMayUseOnly("scheduling");
         brokerPartMayUseOnly("status", "replica");
         brokerPartMayUseOnly("retention", "replica");
+        brokerPartMayUseOnly("move", "replica");
         brokerPartMayUseOnly("link", "status");
         brokerPartMayUseOnly("metadata", "link", "scheduling", "status");
         brokerPartMayUseOnly("read", "replica", "retention", "scheduling");
         brokerPartMayUseOnly("admission", "replica", "capacity", "scheduling", "status");
         brokerPartMayUseOnly("catchup", "replica", "retention", "link", "scheduling", "status");
-        brokerPartMayUseOnly("journal", "admission", "catchup", "retention", "replica", "scheduling", "status");
+        brokerPartMayUseOnly("journal", "admission", "catchup", "move", "retention", "replica", "scheduling", "status");
         slices().matching("quire.broker.(*)..").should().beFreeOfCycles().check(QUIRE);
     }
 

@@ -61,6 +61,9 @@ public interface Broker {
         /** A partition of a journal led here has new committed messages. */
         default void committed(long partitionId) {}
 
+        /** A partition has left a journal led here, and its next leader has had time to hear; or it has arrived in one. */
+        default void moved(long partitionId) {}
+
         /** {@link #led} now gives something else for this journal. */
         default void leadershipChanged(int journal) {}
 

@@ -7,17 +7,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
+import quire.model.Route;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
 
 /**
  * A journal while this node leads it in one epoch. Any thread may call it, and no call blocks.
  *
+ * <p>A partition is named by its open piece, but the answers are for the whole partition, wherever its earlier pieces lie.
+ *
  * <p>Whatever it shows is committed, so is safe to serve even if this node has been deposed without knowing. But it may
  * then be behind: {@link #confirm} must come before any answer that says where a partition ends or starts.
  */
 public interface LedJournal {
+    /** Clients see it shifted, as {@link Route#clientEpoch} says. So are all the other epochs here. */
     int epoch();
+
+    /** Whether the route's piece has been continued here, if it had to be, and hasn't been sealed. */
+    boolean serves(Route route);
 
     /**
      * The journal's time, which advances with elapsed time and owes nothing to any wall clock. A later leader's is never
@@ -25,15 +32,15 @@ public interface LedJournal {
      */
     long nowMillis();
 
-    long startOffset(long partitionId);
+    long startOffset(long pieceId);
 
-    /** The leader epoch of the partition's first retained message, or {@link #epoch} if it has none. */
-    int startEpoch(long partitionId);
+    /** The leader epoch of the partition's first retained message, or the present one if it has none. */
+    int startEpoch(long pieceId);
 
     /** The partition's high watermark. */
-    long nextOffset(long partitionId);
+    long nextOffset(long pieceId);
 
-    long retainedBytes(long partitionId);
+    long retainedBytes(long pieceId);
 
     /** Whether its disks are so full that not even consumer groups may write. */
     boolean isOutOfSpace();
@@ -52,29 +59,29 @@ public interface LedJournal {
      * @return that buffer, flipped, or null if {@link #read} is needed
      */
     @Nullable
-    ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
+    ByteBuffer readFresh(long pieceId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
 
     /** Whether {@link #readFresh} would find this offset just now. */
-    boolean isFresh(long partitionId, long offset);
+    boolean isFresh(long pieceId, long offset);
 
     /**
      * Whole batches from disk, on the reader threads, which tenants share fairly. Empty if the offset isn't retained. Fails
      * if the data is damaged here; it is being repaired, so the client should retry. Cancelling it spares the read.
      */
-    CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes);
+    CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes);
 
     /** Whether the consumer that is at this offset would fall further behind its producer if it had to wait to read. */
-    boolean isReadUrgent(long partitionId, long offset);
+    boolean isReadUrgent(long pieceId, long offset);
 
     /** The first batch that ends after {@code offset} and has a timestamp of at least this. May fail like a read. */
-    CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, int partition, long offset, long timestamp);
+    CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp);
 
     /**
-     * Where an epoch up to {@link #epoch} ends in a partition. It may need the disk, and fail like a read, but only if
+     * Where an epoch up to the present one ends in a partition. It may need the disk, and fail like a read, but only if
      * the partition has been written to in a later epoch.
      */
-    CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch);
+    CompletableFuture<EpochEnd> findEpochEnd(Topic topic, Route route, int epoch);
 
     /** Moves the partition's start up to an offset, which is at most its next offset. Completes once that commits. */
-    CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset);
+    CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset);
 }

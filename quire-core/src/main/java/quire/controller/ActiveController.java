@@ -17,6 +17,7 @@ import quire.controller.history.NodeHello;
 import quire.controller.membership.DuplicateIdDetector;
 import quire.controller.membership.FailureDetector;
 import quire.controller.membership.NodeRegistrar;
+import quire.controller.move.PartitionMover;
 import quire.controller.placement.BalancingPolicy;
 import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
@@ -57,6 +58,7 @@ final class ActiveController {
     private final BalancingPolicy policy;
     private final JournalPool pool;
     private final ReassignmentPlanner planner;
+    private final PartitionMover mover;
     private final HistoryGuard history;
     private final NodeRegistrar registrar;
     private final JournalRequestQueue journalRequests = new JournalRequestQueue();
@@ -86,6 +88,7 @@ final class ActiveController {
         this.network = network;
         this.thread = thread;
         this.detector = new FailureDetector(config.silenceMillis(), config.graceMillis());
+        this.mover = new PartitionMover(state, network);
         this.policy = new LoadBalancer(detector);
         this.pool = new JournalPool(config.pool());
         this.planner = new ReassignmentPlanner(detector, pool, policy);
@@ -132,6 +135,7 @@ final class ActiveController {
         switch (message) {
             case Pong pong -> {
                 detector.answered(node, pong.stopping());
+                mover.noteRoom(node.id(), pong.report().hasRoom());
                 planner.report(node.id(), pong.report());
                 topicNames.nodeHas(node.id(), pong.version());
 
@@ -144,6 +148,10 @@ final class ActiveController {
                 if (journalRequests.isDue()) {
                     decideSoon();
                 }
+            }
+            case ControlMessage.ReadyToMove ready -> {
+                mover.onReady(from, ready);
+                decideSoon();
             }
             case AdminRequest request -> {
                 adminRequests.add(from, request);
@@ -226,11 +234,13 @@ final class ActiveController {
             balanceDue = false;
             balance(pending);
         }
+        mover.decide(pending);
         List<AdminQueue.PendingReply> replies = history.hasBegunTenure() ? administer(pending) : List.of();
         pending.journals().stream()
                 .skip(state.topology().journals().size())
                 .forEach(row -> pending.put(row.bornIn(state.lineage().era().number())));
         if (history.hasBegunTenure()) {
+            decisionDue |= mover.hasWork();
             commit(pending.changes(), replies);
         } else if (!pending.changes().isEmpty() || !adminRequests.isEmpty()) {
             pending.add(history.beginTenure());

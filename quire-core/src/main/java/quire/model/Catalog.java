@@ -1,5 +1,9 @@
 package quire.model;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,6 +17,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +35,8 @@ public final class Catalog {
     private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
+    private final Int2ObjectMap<LongSet> movedInto = new Int2ObjectOpenHashMap<>();
+    private volatile Routes routes = Routes.NONE;
     private volatile long nextTopicNumber = 1;
     private volatile int partitionCount;
     private volatile long firstProducerIdAfterRebirths;
@@ -68,14 +75,40 @@ public final class Catalog {
         return topic != null ? topic : byAddedNumber.get(number);
     }
 
-    /** Null if the partition is gone, or this copy hasn't heard of it yet. */
+    /** By a partition's id or a piece's. Null if the partition is gone, or this copy hasn't heard of it yet. */
     public @Nullable Topic topicOfPartition(long partitionId) {
-        return topic(Topic.numberOf(partitionId)) instanceof Topic topic && topic.has(partitionId) ? topic : null;
+        return topic(Topic.numberOf(partitionId)) instanceof Topic topic && topic.indexOf(partitionId) >= 0
+                ? topic
+                : null;
     }
 
     public @Nullable Topic topic(UUID id) {
         Topic topic = byNumber.get(id.getLeastSignificantBits());
         return topic != null && topic.id().equals(id) ? topic : null;
+    }
+
+    /** To pair a route with its journal's epoch on another thread, use {@link ClusterState#routing} instead. */
+    public Routes routes() {
+        return routes;
+    }
+
+    public Route routeOf(Topic topic, int index) {
+        return routes.of(topic, index);
+    }
+
+    /** Null if the partition is gone, or this copy hasn't heard of it yet. */
+    public @Nullable Route routeOf(long partitionId) {
+        return topicOfPartition(partitionId) instanceof Topic topic ? routeOf(topic, topic.indexOf(partitionId)) : null;
+    }
+
+    /** The routes of the partitions that have moved to a journal and are there now. For the writing thread only. */
+    public List<Route> routesInto(int journal) {
+        return movedInto
+                .getOrDefault(journal, LongSet.of())
+                .longStream()
+                .sorted()
+                .mapToObj(routes::get)
+                .toList();
     }
 
     /** A live view, in no particular order. */
@@ -159,9 +192,43 @@ public final class Catalog {
         return topic;
     }
 
+    List<Route> storedRoutesOf(Topic topic) {
+        return IntStream.range(0, routes.size() == 0 ? 0 : topic.partitionCount())
+                .mapToObj(index -> routes.get(topic.partitionId(index)))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** @param differing a route of each partition for which the old and the new differ */
+    void replaceRoutes(Routes next, List<Route> differing) {
+        long[] ids = differing.stream().mapToLong(Route::partitionId).distinct().toArray();
+        for (long id : ids) {
+            countRoute(id, -1);
+        }
+        routes = next;
+        for (long id : ids) {
+            countRoute(id, 1);
+        }
+        revision += ids.length;
+    }
+
+    private void countRoute(long partitionId, int sign) {
+        if (routeOf(partitionId) instanceof Route route) {
+            partitionsByJournal.merge(route.journal(), sign, Integer::sum);
+        }
+        if (routes.get(partitionId) instanceof Route stored) {
+            LongSet moved = movedInto.computeIfAbsent(stored.journal(), _ -> new LongOpenHashSet());
+            if (sign > 0) {
+                moved.add(partitionId);
+            } else {
+                moved.remove(partitionId);
+            }
+        }
+    }
+
     private void countPartitions(Topic topic, int fromIndex, int sign) {
         for (int index = fromIndex; index < topic.partitionCount(); index++) {
-            partitionsByJournal.merge(topic.journalOf(index), sign, Integer::sum);
+            partitionsByJournal.merge(routeOf(topic, index).journal(), sign, Integer::sum);
         }
         partitionCount += sign * (topic.partitionCount() - fromIndex);
     }

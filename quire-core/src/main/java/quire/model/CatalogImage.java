@@ -11,30 +11,39 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A catalog's topics and tenants, encoded on a fixed number of shelves, so that whoever has an earlier image needs only the shelves
+ * A catalog's topics, tenants and routes, encoded on a fixed number of shelves, so that whoever has an earlier image needs only the shelves
  * that differ. Shelves are known by their content and never by a version. So an image that is old, damaged, another
  * cluster's or from a history that the controllers have lost is merely less useful.
  */
 public final class CatalogImage {
-    private static final int SHELVES = 256;
+    private static final int TOPIC_SHELVES = 256;
+
+    /** Routes change far more often than topics and tenants, and would spoil all of those if they shared shelves. */
+    private static final int ROUTE_SHELVES = 256;
+
+    private static final int SHELVES = TOPIC_SHELVES + ROUTE_SHELVES;
     private static final int DIGEST_BYTES = 16;
-    /** Stands for a shelf that the receiver has. A real one holds at least its two counts. */
+    /** Stands for a shelf that the receiver has. A real one holds at least its counts. */
     private static final byte[] SAME = new byte[0];
 
-    public static final CatalogImage EMPTY = of(List.of(), List.of());
+    public static final CatalogImage EMPTY = of(List.of(), List.of(), List.of());
 
     private final List<byte[]> shelves;
     private final List<byte[]> digests;
 
-    public record Rows(List<Topic> topics, List<Tenant> tenants) {
-        static final Rows NONE = new Rows(List.of(), List.of());
+    public record Rows(List<Topic> topics, List<Tenant> tenants, List<Route> routes) {
+        static final Rows NONE = new Rows(List.of(), List.of(), List.of());
+
+        private static Rows toFill() {
+            return new Rows(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        }
 
         public void write(ByteWriter out) {
-            out.structs(topics, Topic::write).structs(tenants, Tenant::write);
+            out.structs(topics, Topic::write).structs(tenants, Tenant::write).structs(routes, Route::write);
         }
 
         public static Rows read(ByteReader in) {
-            return new Rows(in.structs(Topic::read), in.structs(Tenant::read));
+            return new Rows(in.structs(Topic::read), in.structs(Tenant::read), in.structs(Route::read));
         }
     }
 
@@ -72,22 +81,28 @@ public final class CatalogImage {
 
     /** Any thread may call it. Rows that change meanwhile spoil their shelves at worst. */
     public static CatalogImage of(Catalog catalog) {
-        return of(catalog.topics(), catalog.tenants().rows());
+        return of(catalog.topics(), catalog.tenants().rows(), catalog.routes().all());
     }
 
-    private static CatalogImage of(Collection<Topic> topics, Collection<Tenant> tenants) {
-        List<Rows> shelves = IntStream.range(0, SHELVES)
-                .mapToObj(_ -> new Rows(new ArrayList<>(), new ArrayList<>()))
-                .toList();
+    private static CatalogImage of(Collection<Topic> topics, Collection<Tenant> tenants, List<Route> routes) {
+        List<Rows> shelves =
+                IntStream.range(0, SHELVES).mapToObj(_ -> Rows.toFill()).toList();
         topics.stream()
                 .sorted(Comparator.comparingLong(Topic::number))
-                .forEach(topic ->
-                        shelves.get((int) (topic.number() % SHELVES)).topics().add(topic));
+                .forEach(topic -> shelves.get((int) (topic.number() % TOPIC_SHELVES))
+                        .topics()
+                        .add(topic));
         tenants.stream()
                 .sorted(Comparator.comparing(Tenant::name))
-                .forEach(tenant -> shelves.get(Math.floorMod(tenant.name().hashCode(), SHELVES))
+                .forEach(tenant -> shelves.get(Math.floorMod(tenant.name().hashCode(), TOPIC_SHELVES))
                         .tenants()
                         .add(tenant));
+        routes.stream()
+                .sorted(Comparator.comparingLong(Route::partitionId))
+                .forEach(route -> shelves.get(
+                                TOPIC_SHELVES + (int) (Topic.numberOf(route.partitionId()) % ROUTE_SHELVES))
+                        .routes()
+                        .add(route));
         return ofShelves(shelves.stream()
                 .map(shelf -> new ByteWriter().struct(shelf, Rows::write).toArray())
                 .toList());
@@ -138,11 +153,12 @@ public final class CatalogImage {
         if (!Arrays.equals(digest(mergedDigests), difference.fingerprint())) {
             return Optional.empty();
         }
-        Rows rows = new Rows(new ArrayList<>(), new ArrayList<>());
+        Rows rows = Rows.toFill();
         for (byte[] shelf : merged) {
             Rows shelved = new ByteReader(shelf).struct(Rows::read);
             rows.topics().addAll(shelved.topics());
             rows.tenants().addAll(shelved.tenants());
+            rows.routes().addAll(shelved.routes());
         }
         return Optional.of(rows);
     }

@@ -27,6 +27,9 @@ public sealed interface Change {
 
     record PutReceipt(Receipt receipt) implements Change {}
 
+    /** A route goes only with its topic. */
+    record PutRoute(Route route) implements Change {}
+
     Kinds<Change> KINDS = new Kinds<Change>("metadata change")
             .add(0, Founded.class, (m, out) -> out.int64(m.clusterId()), in -> new Founded(in.int64()))
             .add(
@@ -71,7 +74,12 @@ public sealed interface Change {
                     11,
                     BeginEra.class,
                     (m, out) -> out.struct(m.era(), Lineage.Era::write),
-                    in -> new BeginEra(in.struct(Lineage.Era::read)));
+                    in -> new BeginEra(in.struct(Lineage.Era::read)))
+            .add(
+                    12,
+                    PutRoute.class,
+                    (m, out) -> out.struct(m.route(), Route::write),
+                    in -> new PutRoute(in.struct(Route::read)));
 
     static void write(Change value, ByteWriter out) {
         out.oneOf(KINDS, value);

@@ -5,12 +5,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of all that the controller has committed. One thread advances it; any may read it. */
 public final class ClusterState {
     private final Catalog catalog = new Catalog();
-    private volatile Topology topology = Topology.EMPTY;
+    private volatile Routing routing = Routing.EMPTY;
     private volatile long clusterId;
     private volatile long version;
     private volatile long nextProducerId;
@@ -26,15 +27,23 @@ public final class ClusterState {
 
         /** @param tenant may be {@link Tenant#DEFAULTS} */
         default void retentionCapChanged(String tenant) {}
+
+        /** A partition has moved. After a jump to a snapshot, it may have done so several times. */
+        default void routeChanged(Route route) {}
     }
 
     public Catalog catalog() {
         return catalog;
     }
 
-    /** Has the journals of every topic that was read from the catalog before this call. */
+    /** Has the journals of every topic and route that was read from the catalog before this call. */
     public Topology topology() {
-        return topology;
+        return routing.topology();
+    }
+
+    /** Has the routes of every topic that was read from the catalog before this call, unless that is deleted. */
+    public Routing routing() {
+        return routing;
     }
 
     /** 0 until the cluster is founded. */
@@ -76,7 +85,10 @@ public final class ClusterState {
                 || set.afterTenure() != lineage.latest().id()) {
             return false;
         }
-        applyToTopology(set.changes());
+        List<Route> moved = set.changes().stream()
+                .flatMap(change -> change instanceof Change.PutRoute(Route route) ? Stream.of(route) : Stream.empty())
+                .toList();
+        publish(topologyAfter(set.changes()), routing.routes().with(moved), moved);
         for (Change change : set.changes()) {
             switch (change) {
                 case Change.Founded(long id) -> clusterId = id;
@@ -94,10 +106,7 @@ public final class ClusterState {
                     observer.topicChanged(catalog.put(topic), topic);
                     catalog.skipNumbersBelow(topic.lastNumber() + 1);
                 }
-                case Change.RemoveTopic(long number) -> {
-                    catalog.countDeletions(1);
-                    observer.topicChanged(catalog.remove(number), null);
-                }
+                case Change.RemoveTopic(long number) -> removeTopic(number, observer);
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
                 case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
@@ -105,13 +114,27 @@ public final class ClusterState {
                 default -> {}
             }
         }
+        moved.forEach(observer::routeChanged);
         version = set.version();
         return true;
     }
 
-    private void applyToTopology(List<Change> changes) {
-        var nodes = new TreeMap<>(topology.nodes());
-        var journals = new ArrayList<>(topology.journals());
+    private void removeTopic(long number, Observer observer) {
+        catalog.countDeletions(1);
+        Topic removed = catalog.remove(number);
+        observer.topicChanged(removed, null);
+        List<Route> gone = removed == null ? List.of() : catalog.storedRoutesOf(removed);
+        publish(topology(), routing.routes().without(gone), gone);
+    }
+
+    private void publish(Topology topology, Routes routes, List<Route> differing) {
+        routing = new Routing(topology, routes);
+        catalog.replaceRoutes(routes, differing);
+    }
+
+    private Topology topologyAfter(List<Change> changes) {
+        var nodes = new TreeMap<>(topology().nodes());
+        var journals = new ArrayList<>(topology().journals());
         for (Change change : changes) {
             switch (change) {
                 case Change.PutNode(NodeInfo node) -> nodes.put(node.id(), node);
@@ -124,22 +147,22 @@ public final class ClusterState {
                 default -> {}
             }
         }
-        topology = new Topology(Collections.unmodifiableSortedMap(nodes), List.copyOf(journals));
+        return new Topology(Collections.unmodifiableSortedMap(nodes), List.copyOf(journals));
     }
 
     public byte[] snapshot() {
-        return snapshot(Catalog::write, receipts);
+        return snapshot(Catalog::write, routing.routes(), receipts);
     }
 
     /**
-     * A snapshot for a node that is starting, whose size follows only the numbers of nodes and journals. Topics and tenants
+     * A snapshot for a node that is starting, whose size follows only the numbers of nodes and journals. Topics, routes and tenants
      * travel as a {@link CatalogImage}. Receipts and deleted names are left out, since only controllers read them.
      */
     public byte[] outline() {
-        return snapshot(Catalog::writeOutline, new Receipts());
+        return snapshot(Catalog::writeOutline, Routes.NONE, new Receipts());
     }
 
-    private byte[] snapshot(BiConsumer<Catalog, ByteWriter> catalogWriter, Receipts included) {
+    private byte[] snapshot(BiConsumer<Catalog, ByteWriter> catalogWriter, Routes routes, Receipts included) {
         return MetadataFormat.start()
                 .struct(
                         this,
@@ -147,8 +170,9 @@ public final class ClusterState {
                                 .struct(lineage, Lineage::write)
                                 .int64(clusterId)
                                 .int64(nextProducerId)
-                                .structs(topology.nodes().values(), NodeInfo::write)
-                                .structs(topology.journals(), JournalRow::write)
+                                .structs(topology().nodes().values(), NodeInfo::write)
+                                .structs(topology().journals(), JournalRow::write)
+                                .structs(routes.all(), Route::write)
                                 .struct(catalog, catalogWriter)
                                 .structs(included.all(), Receipt::write))
                 .toArray();
@@ -175,8 +199,17 @@ public final class ClusterState {
         nextProducerId = in.int64();
         var nodes = new TreeMap<Integer, NodeInfo>();
         in.structs(NodeInfo::read).forEach(node -> nodes.put(node.id(), node));
-        topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.structs(JournalRow::read));
+        var topology = new Topology(Collections.unmodifiableSortedMap(nodes), in.structs(JournalRow::read));
+        Routes routes = Routes.of(Stream.concat(in.structs(Route::read).stream(), leftOut.routes().stream())
+                .toList());
+        List<Route> moved = routes.notIn(routing.routes());
+        publish(
+                topology,
+                routes,
+                Stream.concat(moved.stream(), routing.routes().notIn(routes).stream())
+                        .toList());
         in.struct(rows -> catalog.advanceTo(rows, leftOut, observer));
+        moved.forEach(observer::routeChanged);
         receipts = Receipts.of(in.structs(Receipt::read));
         version = newVersion;
         return true;

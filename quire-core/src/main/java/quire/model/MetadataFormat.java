@@ -2,7 +2,7 @@ package quire.model;
 
 /** The first byte of a commit, a snapshot and a catalog image. It rises only if something is changed other than by adding. */
 final class MetadataFormat {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private MetadataFormat() {}
 

@@ -2,7 +2,7 @@ package quire.model;
 
 import java.util.List;
 
-/** What a journal entry says. */
+/** What a journal entry says. In a journal, each piece of a partition is a partition with {@linkplain PieceIds its own id}. */
 public sealed interface Payload {
     /** A client's record batch as received, but for its base offset and leader epoch. Never modified once appended. */
     record Batch(long partitionId, byte[] bytes) implements Payload {}
@@ -10,7 +10,47 @@ public sealed interface Payload {
     /** A new leader's first entry. Once it commits, so has everything before it. */
     record EpochStart() implements Payload {}
 
+    /** It does nothing to a sealed piece, whose successor may already have been told where the partition starts. */
     record Trims(List<Trim> trims) implements Payload {}
+
+    /** Gives partitions that were never written a place in the state, so that they can be sealed. */
+    record OpenPartitions(List<Long> partitionIds) implements Payload {}
+
+    record SealPieces(List<Long> pieceIds) implements Payload {}
+
+    /** Opens a new piece for each handoff. */
+    record ContinuePieces(List<Handoff> handoffs) implements Payload {}
+
+    /** Moves partitions' starts forward within their earlier pieces. Those pieces' journals are told afterwards. */
+    record TrimHistory(List<HistoryTrim> trims) implements Payload {}
+
+    /** @param pieceId the open piece's */
+    record HistoryTrim(long pieceId, SealedPiece remainder) {
+        void write(ByteWriter out) {
+            out.int64(pieceId).struct(remainder, SealedPiece::write);
+        }
+
+        static HistoryTrim read(ByteReader in) {
+            return new HistoryTrim(in.int64(), in.struct(SealedPiece::read));
+        }
+    }
+
+    /** Frees what partitions' open pieces have trimmed from their earlier pieces in this journal. */
+    record TrimSealed(List<Trim> trims) implements Payload {}
+
+    /** Has open pieces forget the earlier ones that their journals have dropped. */
+    record UnlistPieces(List<Unlisting> unlistings) implements Payload {}
+
+    /** @param pieceId the open piece's */
+    record Unlisting(long pieceId, int lastNumber) {
+        void write(ByteWriter out) {
+            out.int64(pieceId).int32(lastNumber);
+        }
+
+        static Unlisting read(ByteReader in) {
+            return new Unlisting(in.int64(), in.int32());
+        }
+    }
 
     record DeletePartitions(List<Long> partitionIds) implements Payload {}
 
@@ -64,6 +104,15 @@ public sealed interface Payload {
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
                     case ExpireProducers expired -> 20 * expired.cutoffs().size();
                     case EpochStart _ -> 0;
+                    case OpenPartitions opened -> 8 * opened.partitionIds().size();
+                    case SealPieces sealed -> 8 * sealed.pieceIds().size();
+                    case ContinuePieces continued ->
+                        continued.handoffs().stream()
+                                .mapToInt(Handoff::sizeBytes)
+                                .sum();
+                    case TrimHistory trims -> 72 * trims.trims().size();
+                    case TrimSealed trims -> 48 * trims.trims().size();
+                    case UnlistPieces unlisted -> 16 * unlisted.unlistings().size();
                 };
     }
 
@@ -88,7 +137,37 @@ public sealed interface Payload {
                     4,
                     ExpireProducers.class,
                     (m, out) -> out.structs(m.cutoffs(), ProducerCutoff::write),
-                    in -> new ExpireProducers(in.structs(ProducerCutoff::read)));
+                    in -> new ExpireProducers(in.structs(ProducerCutoff::read)))
+            .add(
+                    5,
+                    OpenPartitions.class,
+                    (m, out) -> out.list(m.partitionIds(), (item, o) -> o.int64(item)),
+                    in -> new OpenPartitions(in.list(ByteReader::int64)))
+            .add(
+                    6,
+                    SealPieces.class,
+                    (m, out) -> out.list(m.pieceIds(), (item, o) -> o.int64(item)),
+                    in -> new SealPieces(in.list(ByteReader::int64)))
+            .add(
+                    7,
+                    ContinuePieces.class,
+                    (m, out) -> out.structs(m.handoffs(), Handoff::write),
+                    in -> new ContinuePieces(in.structs(Handoff::read)))
+            .add(
+                    8,
+                    TrimHistory.class,
+                    (m, out) -> out.structs(m.trims(), HistoryTrim::write),
+                    in -> new TrimHistory(in.structs(HistoryTrim::read)))
+            .add(
+                    9,
+                    TrimSealed.class,
+                    (m, out) -> out.structs(m.trims(), Trim::write),
+                    in -> new TrimSealed(in.structs(Trim::read)))
+            .add(
+                    10,
+                    UnlistPieces.class,
+                    (m, out) -> out.structs(m.unlistings(), Unlisting::write),
+                    in -> new UnlistPieces(in.structs(Unlisting::read)));
 
     static void write(Payload value, ByteWriter out) {
         out.oneOf(KINDS, value);

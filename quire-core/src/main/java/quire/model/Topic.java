@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** A topic in the catalog. Immutable, and small, since there are tens of thousands. */
@@ -16,10 +17,10 @@ public final class Topic {
     /** Holds consumer groups' state. It is a tenant of its own, so that commits never queue behind a tenant's writes. */
     public static final String GROUPS = "__consumer_offsets";
 
-    private static final int INDEX_BITS = 20;
-
-    /** Fewer than the ids have room for, so that a topic's row fits easily in one controller commit. */
+    /** So that a topic's row fits easily in one controller commit. */
     public static final int MAX_PARTITIONS = 200_000;
+
+    private static final int INDEX_MASK = (1 << PieceIds.INDEX_BITS) - 1;
 
     private final String name;
     private final String tenant;
@@ -28,7 +29,7 @@ public final class Topic {
     private final long firstNewProducerId;
     private final int[] journals;
 
-    /** The id of the first partition that each growth added. */
+    /** For each growth, its number in the high bits and the index of its first partition in the low. */
     private final long[] additions;
 
     private final Map<String, String> settings;
@@ -78,12 +79,13 @@ public final class Topic {
         return dot < 0 ? DEFAULT_TENANT : name.substring(0, dot);
     }
 
+    /** One of the numbers of the topic to which a partition, or a piece of one, belongs. */
     public static long numberOf(long partitionId) {
-        return partitionId >>> INDEX_BITS;
+        return partitionId >>> PieceIds.NUMBER_SHIFT;
     }
 
-    public static int indexOf(long partitionId) {
-        return (int) (partitionId & ((1 << INDEX_BITS) - 1));
+    private static int firstIndexOf(long addition) {
+        return (int) (addition & ((1 << PieceIds.NUMBER_SHIFT) - 1));
     }
 
     public String name() {
@@ -119,25 +121,50 @@ public final class Topic {
         int high = additions.length;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (indexOf(additions[middle]) <= index) {
+            if (firstIndexOf(additions[middle]) <= index) {
                 low = middle + 1;
             } else {
                 high = middle;
             }
         }
-        return (low == 0 ? number : numberOf(additions[low - 1])) << INDEX_BITS | index;
+        long addition = addition(low - 1);
+        long own = numberOf(addition) + spanOf(index) - spanOf(firstIndexOf(addition));
+        return own << PieceIds.NUMBER_SHIFT | index & INDEX_MASK;
     }
 
-    boolean has(long partitionId) {
-        return indexOf(partitionId) < partitionCount() && partitionId(indexOf(partitionId)) == partitionId;
+    /** The index of a partition, from its id or that of any of its pieces; -1 if it isn't this topic's. */
+    public int indexOf(long pieceId) {
+        long own = numberOf(pieceId);
+        int after = -Arrays.binarySearch(additions, ((own + 1) << PieceIds.NUMBER_SHIFT) - 1) - 1;
+        long addition = addition(after - 1);
+        long span = spanOf(firstIndexOf(addition)) + own - numberOf(addition);
+        long index = span << PieceIds.INDEX_BITS | pieceId & INDEX_MASK;
+        boolean exists =
+                index >= 0 && index < partitionCount() && partitionId((int) index) == PieceIds.partitionOf(pieceId);
+        return exists ? (int) index : -1;
     }
 
+    /** The topic's creation counts as the growth before the first. */
+    private long addition(int growth) {
+        return growth < 0 ? number << PieceIds.NUMBER_SHIFT : additions[growth];
+    }
+
+    /** An id has room for only the low bits of an index, so each span of indexes takes the next number. */
+    private static int spanOf(int index) {
+        return index >>> PieceIds.INDEX_BITS;
+    }
+
+    /** Those besides its own that its partitions' ids have. */
     LongStream addedNumbers() {
-        return Arrays.stream(additions).map(Topic::numberOf);
+        IntStream firstOfSpans = IntStream.rangeClosed(1, spanOf(Math.max(0, partitionCount() - 1)))
+                .map(span -> span << PieceIds.INDEX_BITS);
+        return LongStream.concat(Arrays.stream(additions), firstOfSpans.mapToLong(this::partitionId))
+                .map(Topic::numberOf);
     }
 
-    long lastNumber() {
-        return additions.length == 0 ? number : numberOf(additions[additions.length - 1]);
+    /** The highest number that it has taken. */
+    public long lastNumber() {
+        return addedNumbers().max().orElse(number);
     }
 
     /**
@@ -146,11 +173,12 @@ public final class Topic {
      */
     public Topic numberedFrom(int index, long addedNumber) {
         long[] more = Arrays.copyOf(additions, additions.length + 1);
-        more[additions.length] = addedNumber << INDEX_BITS | index;
+        more[additions.length] = addedNumber << PieceIds.NUMBER_SHIFT | index;
         return new Topic(name, number, salt, firstNewProducerId, journals, more, settings);
     }
 
-    public int journalOf(int index) {
+    /** Where the partition was born. Its {@link Route} says where it is now. */
+    public int birthJournal(int index) {
         return journals[index];
     }
 

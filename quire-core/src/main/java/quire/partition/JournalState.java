@@ -8,15 +8,19 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
+import quire.model.Handoff;
 import quire.model.MalformedException;
 import quire.model.OffsetRange;
 import quire.model.PartitionMap;
 import quire.model.Payload;
+import quire.model.Piece;
+import quire.model.Route;
 
 /** The partitions of one journal after its entries before {@link #position}. The engine thread changes it. */
 public final class JournalState {
@@ -83,6 +87,18 @@ public final class JournalState {
         return partition == null ? 0 : partition.nextOffset();
     }
 
+    /** Where the partition starts, which may be in a piece before this one. Any thread may ask. */
+    public long firstRetainedOffset(long pieceId) {
+        return partitions.get(pieceId) instanceof Partition partition ? partition.firstRetainedOffset() : 0;
+    }
+
+    /** Whether the route's piece is here and isn't sealed. A first piece is here before it is written. Any thread may ask. */
+    public boolean isOpen(Route route) {
+        return partitions.get(route.pieceId()) instanceof Partition held
+                ? held.piece().number() == route.piece() && !held.piece().sealed()
+                : !route.hasMoved();
+    }
+
     public ProducerTable producers() {
         return producers;
     }
@@ -97,15 +113,26 @@ public final class JournalState {
             return;
         }
         checkIsNext(entry);
-        if (entry.payload() instanceof Payload.Trims(var trims)) {
-            for (Payload.Trim trim : trims) {
-                trim(trim);
+        switch (entry.payload()) {
+            case Payload.Trims(var trims) -> trims.forEach(trim -> trim(trim, false));
+            case Payload.TrimSealed(var trims) -> trims.forEach(trim -> trim(trim, true));
+            case Payload.DeletePartitions(var ids) -> {
+                ids.forEach(this::remove);
+                changedPartitions.addAll(ids);
             }
-        } else if (entry.payload() instanceof Payload.DeletePartitions(var ids)) {
-            ids.forEach(this::remove);
-            changedPartitions.addAll(ids);
-        } else if (entry.payload() instanceof Payload.ExpireProducers(var cutoffs)) {
-            producers.expire(cutoffs, this::noteForgotten);
+            case Payload.ExpireProducers(var cutoffs) -> producers.expire(cutoffs, this::noteForgotten);
+            case Payload.OpenPartitions(var ids) -> {
+                ids.forEach(id -> partitions.getOrCreate(id, Partition::new));
+                changedPartitions.addAll(ids);
+            }
+            case Payload.SealPieces(var ids) -> ids.forEach(id -> changeIfOpen(id, Piece::withSeal));
+            case Payload.ContinuePieces(var handoffs) -> continuePieces(entry, handoffs);
+            case Payload.TrimHistory(var trims) ->
+                trims.forEach(trim -> changeIfOpen(trim.pieceId(), piece -> piece.trimmedTo(trim.remainder())));
+            case Payload.UnlistPieces(var unlistings) ->
+                unlistings.forEach(
+                        each -> changeIfOpen(each.pieceId(), piece -> piece.unlistedThrough(each.lastNumber())));
+            case Payload.Batch _, Payload.EpochStart _ -> {}
         }
         advanceOver(entry);
     }
@@ -121,6 +148,9 @@ public final class JournalState {
         if (Batches.baseOffset(batch.bytes()) != partition.nextOffset()) {
             throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
                     .formatted(partition.id(), partition.nextOffset(), Batches.baseOffset(batch.bytes())));
+        }
+        if (partition.piece().sealed()) {
+            throw new IllegalStateException("piece %d has a batch after its seal".formatted(partition.id()));
         }
         makeReadable.run();
         partition.append(batch.bytes(), sizeBytes, entry.timeMillis());
@@ -147,9 +177,29 @@ public final class JournalState {
         timeMillis = entry.timeMillis();
     }
 
-    private void trim(Payload.Trim trim) {
+    private void changeIfOpen(long pieceId, UnaryOperator<Piece> change) {
+        if (partitions.get(pieceId) instanceof Partition partition
+                && !partition.piece().sealed()) {
+            partition.setPiece(change.apply(partition.piece()));
+            changedPartitions.add(pieceId);
+        }
+    }
+
+    private void continuePieces(Entry entry, List<Handoff> handoffs) {
+        producers.adopt(handoffs, entry);
+        for (Handoff handoff : handoffs) {
+            long id = handoff.route().pieceId();
+            if (partitions.get(id) != null) {
+                throw new IllegalStateException("piece %d is here already".formatted(id));
+            }
+            partitions.put(id, Partition.continuing(handoff, entry.timeMillis()));
+            changedPartitions.add(id);
+        }
+    }
+
+    private void trim(Payload.Trim trim, boolean ofSealedPiece) {
         Partition partition = partitions.get(trim.partitionId());
-        if (partition != null) {
+        if (partition != null && partition.piece().sealed() == ofSealedPiece) {
             retainedBytes -= partition.retainedBytes();
             partition.trim(trim);
             retainedBytes += partition.retainedBytes();
@@ -241,6 +291,11 @@ public final class JournalState {
                 .int64(timeMillis)
                 .list(deleted, (id, o) -> o.int64(id))
                 .words(LongBuffer.wrap(words))
+                .list(
+                        present.stream()
+                                .filter(partition -> !partition.piece().equals(Piece.FIRST))
+                                .toList(),
+                        (partition, o) -> o.int64(partition.id()).struct(partition.piece(), Piece::write))
                 .toArray();
     }
 
@@ -275,6 +330,12 @@ public final class JournalState {
             remove(in.int64());
         }
         readPartitions(in.words());
+        for (int pieces = in.count(); pieces > 0; pieces--) {
+            if (!(partitions.get(in.int64()) instanceof Partition partition)) {
+                throw new MalformedException("a piece has no partition");
+            }
+            partition.setPiece(in.struct(Piece::read));
+        }
     }
 
     private void readPartitions(LongBuffer encoded) {

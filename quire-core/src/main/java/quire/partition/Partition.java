@@ -1,18 +1,28 @@
 package quire.partition;
 
+import java.util.List;
 import quire.model.Batches;
+import quire.model.Handoff;
 import quire.model.Payload;
+import quire.model.Piece;
+import quire.model.Route;
+import quire.model.SealedPiece;
 
-/** All that a partition costs in memory. One that was never written to doesn't even have this. */
+/**
+ * All that a partition costs in memory. One that was never written to doesn't even have this. One that has moved has one
+ * for each {@link Piece}, in that piece's journal, and the offsets and sizes here are the piece's unless they say otherwise.
+ */
 public final class Partition {
     /** How many numbers it takes in a checkpoint. */
-    static final int WORDS = 8;
+    static final int WORDS = 9;
 
     private final long id;
     private volatile long startOffset;
     private volatile long nextOffset;
     private volatile int startEpoch;
     private volatile int lastEpoch;
+    private volatile Piece piece = Piece.FIRST;
+    private long maxTimestamp = Long.MIN_VALUE;
     private long bytesBeforeStart;
     private long bytesEver;
     private long oldestMillis;
@@ -26,6 +36,56 @@ public final class Partition {
 
     Partition(long id) {
         this.id = id;
+    }
+
+    /** @param nowMillis this journal's time */
+    static Partition continuing(Handoff handoff, long nowMillis) {
+        Route route = handoff.route();
+        SealedPiece previous = handoff.history().getLast();
+        List<SealedPiece> history = handoff.history().stream()
+                .map(row -> row.withClockAhead(nowMillis))
+                .toList();
+        Partition partition = new Partition(route.pieceId());
+        partition.piece = new Piece(route.piece(), route.epochShift(), false, history);
+        partition.startOffset = previous.endOffset();
+        partition.nextOffset = previous.endOffset();
+        partition.lastEpoch = previous.lastEpoch();
+        partition.oldestMillis = nowMillis;
+        partition.highestForgottenProducer = handoff.highestForgottenProducer();
+        return partition;
+    }
+
+    /** Its row in the list of later pieces. */
+    SealedPiece asSealedPiece(int journal) {
+        return new SealedPiece(
+                piece.number(),
+                journal,
+                startOffset,
+                nextOffset,
+                retainedBytes(),
+                oldestMillis,
+                maxTimestamp,
+                startEpoch,
+                lastEpoch);
+    }
+
+    /** Any thread may read it. */
+    public Piece piece() {
+        return piece;
+    }
+
+    void setPiece(Piece changed) {
+        piece = changed;
+    }
+
+    /** Where the whole partition starts, which may be in an earlier piece. Any thread may read it. */
+    public long firstRetainedOffset() {
+        return piece.oldestRetained() instanceof SealedPiece oldest ? oldest.startOffset() : startOffset;
+    }
+
+    /** Other threads may read it, for reports, but may see an old value. */
+    public long retainedBytesWithHistory() {
+        return retainedBytes() + piece.bytesInHistory();
     }
 
     public long id() {
@@ -90,6 +150,7 @@ public final class Partition {
         if (epoch != lastEpoch) {
             lastEpoch = epoch;
         }
+        maxTimestamp = Math.max(maxTimestamp, Batches.maxTimestamp(batch));
         bytesEver += sizeBytes;
         worthTrimming = true;
         nextOffset = Batches.baseOffset(batch) + Batches.recordCount(batch);
@@ -97,6 +158,9 @@ public final class Partition {
 
     void trim(Payload.Trim trim) {
         if (trim.startOffset() >= startOffset && trim.startOffset() <= nextOffset) {
+            if (trim.startOffset() > startOffset) {
+                piece = piece.withHistoryEmptied();
+            }
             bytesBeforeStart = Math.max(bytesBeforeStart, trim.bytesBefore());
             oldestMillis = Math.max(oldestMillis, trim.oldestMillis());
             worthTrimming = trim.bytesJudged() < bytesEver;
@@ -108,6 +172,10 @@ public final class Partition {
     /** If not, a producer that is missing from the journal's table has certainly never written here. */
     boolean mayHaveForgotten(long producerId) {
         return producerId <= highestForgottenProducer;
+    }
+
+    long highestForgottenProducer() {
+        return highestForgottenProducer;
     }
 
     void forgot(long producerId) {
@@ -123,9 +191,10 @@ public final class Partition {
         words[at + 5] = oldestMillis;
         words[at + 6] = highestForgottenProducer;
         words[at + 7] = (long) startEpoch << 32 | Integer.toUnsignedLong(lastEpoch);
+        words[at + 8] = maxTimestamp;
     }
 
-    /** Takes on what {@link #write} wrote, and returns how many more bytes it retains than before. */
+    /** Takes on what {@link #write} wrote, which leaves out its piece, and returns how many more bytes it retains than before. */
     long read(long[] words, int at) {
         long retainedBefore = bytesEver - bytesBeforeStart;
         startOffset = words[at + 1];
@@ -136,6 +205,8 @@ public final class Partition {
         highestForgottenProducer = words[at + 6];
         startEpoch = (int) (words[at + 7] >> 32);
         lastEpoch = (int) words[at + 7];
+        maxTimestamp = words[at + 8];
+        piece = Piece.FIRST;
         return bytesEver - bytesBeforeStart - retainedBefore;
     }
 }

@@ -2,7 +2,9 @@ package quire.partition;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +16,7 @@ import quire.model.Batches;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
+import quire.model.Handoff;
 import quire.model.MalformedException;
 import quire.model.Payload;
 import quire.model.Payload.ProducerCutoff;
@@ -90,6 +93,43 @@ public final class ProducerTable {
     void record(Entry entry, Payload.Batch batch) {
         var key = new ProducerKey(batch.partitionId(), Batches.producerId(batch.bytes()));
         var history = ProducerHistory.after(get(key), batch.bytes(), entry.position(), entry.timeMillis());
+        put(key, history);
+    }
+
+    /** By piece, least recently heard from first. It looks at every row. */
+    Map<Long, List<Handoff.Producer>> producersOf(LongSet pieceIds) {
+        Map<Long, List<Handoff.Producer>> found = new HashMap<>();
+        for (int row = first; row < end; row += lengthOf(row)) {
+            if (isCurrent(row) && pieceIds.contains(words[row + PARTITION])) {
+                List<Long> batches = Arrays.stream(words, row + BATCHES, row + lengthOf(row))
+                        .boxed()
+                        .toList();
+                found.computeIfAbsent(words[row + PARTITION], _ -> new ArrayList<>())
+                        .add(new Handoff.Producer(words[row + PRODUCER], (int) (words[row + SHAPE] >> 32), batches));
+            }
+        }
+        return found;
+    }
+
+    /** Takes on the handoffs' producers as if they had written in this entry. Rows of long-dropped pieces with their ids go. */
+    void adopt(List<Handoff> handoffs, Entry entry) {
+        expire(
+                handoffs.stream()
+                        .map(handoff -> new ProducerCutoff(handoff.route().pieceId(), entry.position()))
+                        .toList(),
+                _ -> {});
+        for (Handoff handoff : handoffs) {
+            for (Handoff.Producer producer : handoff.producers()) {
+                long[] batches =
+                        producer.batches().stream().mapToLong(Long::longValue).toArray();
+                put(
+                        new ProducerKey(handoff.route().pieceId(), producer.id()),
+                        new ProducerHistory((short) producer.epoch(), entry.position(), entry.timeMillis(), batches));
+            }
+        }
+    }
+
+    private void put(ProducerKey key, ProducerHistory history) {
         int length = BATCHES + history.batches().length;
         makeRoom(length);
         words[end + PARTITION] = key.partitionId();

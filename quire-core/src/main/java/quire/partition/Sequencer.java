@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.Entry;
 import quire.model.Payload;
+import quire.model.Route;
 
 /**
  * Gives batches their offsets on a leader, and recognises repeats. It lays what is appended but not yet committed over
@@ -38,6 +39,10 @@ public final class Sequencer {
     public Sequencer(JournalState committed, TurnedAway turnedAway) {
         this.committed = committed;
         this.turnedAway = turnedAway;
+    }
+
+    public boolean isOpen(Route route) {
+        return committed.isOpen(route);
     }
 
     /** @param firstNewProducerId see {@link Topic#firstNewProducerId} */

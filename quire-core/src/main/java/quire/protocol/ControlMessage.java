@@ -9,6 +9,7 @@ import quire.model.CatalogImage;
 import quire.model.JournalRequest;
 import quire.model.Member;
 import quire.model.Message;
+import quire.model.Move;
 
 /** Between a node and the controllers. */
 public sealed interface ControlMessage extends Message {
@@ -50,6 +51,9 @@ public sealed interface ControlMessage extends Message {
     record FirstPull(List<byte[]> digests) implements ToController {}
 
     record AboutJournal(JournalRequest request) implements ToController {}
+
+    /** The leader of this epoch has these open pieces in its committed state, and their partitions have room for more. */
+    record ReadyToMove(int journal, int epoch, List<Move> moves) implements ToController {}
 
     /**
      * @param floor the oldest request that the node is still waiting for

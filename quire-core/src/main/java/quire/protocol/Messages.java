@@ -9,12 +9,15 @@ import quire.model.ByteWriter;
 import quire.model.CatalogImage;
 import quire.model.CommittedBatch;
 import quire.model.Entry;
+import quire.model.Handoff;
 import quire.model.JournalRequest;
 import quire.model.Kinds;
 import quire.model.Member;
 import quire.model.Message;
+import quire.model.Move;
 import quire.model.NewerFormatException;
 import quire.model.OffsetRange;
+import quire.model.Route;
 import quire.protocol.ControlMessage.AboutJournal;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
@@ -30,12 +33,16 @@ import quire.protocol.ControlMessage.Outset;
 import quire.protocol.ControlMessage.Ping;
 import quire.protocol.ControlMessage.Pong;
 import quire.protocol.ControlMessage.Pull;
+import quire.protocol.ControlMessage.ReadyToMove;
 import quire.protocol.ControlMessage.Rejection;
 import quire.protocol.ControlMessage.Yield;
 import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.State;
 import quire.protocol.CopyMessage.WantBatches;
 import quire.protocol.CopyMessage.WantState;
+import quire.protocol.MoveMessage.Handoffs;
+import quire.protocol.MoveMessage.RequestMoves;
+import quire.protocol.MoveMessage.WantHandoffs;
 import quire.protocol.ReplicationMessage.Ack;
 import quire.protocol.ReplicationMessage.Append;
 import quire.protocol.ReplicationMessage.Deposed;
@@ -143,6 +150,26 @@ public final class Messages {
                             in.int32(),
                             in.structs(CommittedBatch::read),
                             in.structs(OffsetRange::read)))
+            .add(
+                    20,
+                    RequestMoves.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).structs(m.moves(), Move::write),
+                    in -> new RequestMoves(in.int32(), in.int32(), in.structs(Move::read)))
+            .add(
+                    21,
+                    WantHandoffs.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.lossEpoch()).structs(m.routes(), Route::write),
+                    in -> new WantHandoffs(in.int32(), in.int32(), in.structs(Route::read)))
+            .add(
+                    22,
+                    Handoffs.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.lossEpoch()).structs(m.handoffs(), Handoff::write),
+                    in -> new Handoffs(in.int32(), in.int32(), in.structs(Handoff::read)))
+            .add(
+                    23,
+                    ReadyToMove.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).structs(m.moves(), Move::write),
+                    in -> new ReadyToMove(in.int32(), in.int32(), in.structs(Move::read)))
             .add(
                     28,
                     WantStoredBytes.class,

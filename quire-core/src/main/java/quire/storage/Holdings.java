@@ -132,7 +132,9 @@ final class Holdings {
 
     void applyControl(Entry entry) {
         state().apply(entry);
-        if (entry.payload() instanceof Payload.Trims || entry.payload() instanceof Payload.DeletePartitions) {
+        if (entry.payload() instanceof Payload.Trims
+                || entry.payload() instanceof Payload.TrimSealed
+                || entry.payload() instanceof Payload.DeletePartitions) {
             noteStateTrimmed();
         }
     }

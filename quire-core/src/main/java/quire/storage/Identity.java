@@ -6,7 +6,7 @@ import quire.model.ByteWriter;
 
 /** Whose files these are, and in which format. Every data file and checkpoint begins with it. */
 record Identity(int formatVersion, int nodeId, long clusterId) {
-    private static final int FORMAT_VERSION = 5;
+    private static final int FORMAT_VERSION = 6;
 
     static Identity of(int nodeId, long clusterId) {
         return new Identity(FORMAT_VERSION, nodeId, clusterId);

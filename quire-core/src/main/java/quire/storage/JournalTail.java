@@ -29,6 +29,7 @@ final class JournalTail {
 
     private final Holdings holdings;
     private final Long2LongOpenHashMap uncommittedBytes = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap uncommittedOpenings = new Long2LongOpenHashMap();
     // Rings, indexed by position.
     private long[] addresses = new long[MIN_CAPACITY];
     private int[] lengths = new int[MIN_CAPACITY];
@@ -95,16 +96,45 @@ final class JournalTail {
 
     /** The index entry of the batch that would be appended next, at this address. */
     IndexEntry locate(Payload.Batch batch, long timeMillis, long address) {
-        Partition partition = holdings.state().partition(batch.partitionId());
-        long bytesBefore = (partition == null ? 0 : partition.bytesEver()) + uncommittedBytes.get(batch.partitionId());
         return IndexEntry.of(
                 holdings.key(),
                 batch.partitionId(),
                 batch.bytes(),
                 timeMillis,
-                bytesBefore,
+                bytesBefore(batch.partitionId()),
                 address,
                 IndexEntry.FROM_JOURNAL);
+    }
+
+    /** A piece counts its bytes from 0, even while the state or earlier entries still have a dropped one with its id. */
+    private long bytesBefore(long partitionId) {
+        if (uncommittedOpenings.isEmpty() || !uncommittedOpenings.containsKey(partitionId)) {
+            Partition partition = holdings.state().partition(partitionId);
+            return (partition == null ? 0 : partition.bytesEver()) + uncommittedBytes.get(partitionId);
+        }
+        long bytes = 0;
+        for (long position = end - 1; ; position--) {
+            Uncommitted held = Objects.requireNonNull(uncommitted[checkedSlot(position)]);
+            if (held.batch != null && held.batch.partitionId() == partitionId) {
+                bytes += held.batch.sizeBytes();
+            } else if (piecesOpenedBy(held.entry).contains(partitionId)) {
+                return bytes;
+            }
+        }
+    }
+
+    private static List<Long> piecesOpenedBy(Entry entry) {
+        return entry.payload() instanceof Payload.ContinuePieces(var handoffs)
+                ? handoffs.stream().map(handoff -> handoff.route().pieceId()).toList()
+                : List.of();
+    }
+
+    private void countOpenings(Entry entry, int sign) {
+        for (long pieceId : piecesOpenedBy(entry)) {
+            if (uncommittedOpenings.addTo(pieceId, sign) + sign == 0) {
+                uncommittedOpenings.remove(pieceId);
+            }
+        }
     }
 
     void add(Entry entry, @Nullable IndexEntry batch, long address, int length) {
@@ -118,6 +148,8 @@ final class JournalTail {
         uncommitted[slot] = new Uncommitted(entry, batch);
         if (batch != null) {
             uncommittedBytes.addTo(batch.partitionId(), batch.sizeBytes());
+        } else {
+            countOpenings(entry, 1);
         }
     }
 
@@ -184,6 +216,8 @@ final class JournalTail {
         IndexEntry batch = removed.batch;
         if (batch != null && uncommittedBytes.addTo(batch.partitionId(), -batch.sizeBytes()) == batch.sizeBytes()) {
             uncommittedBytes.remove(batch.partitionId());
+        } else if (batch == null) {
+            countOpenings(removed.entry, -1);
         }
         return removed;
     }

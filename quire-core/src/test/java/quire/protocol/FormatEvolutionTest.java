@@ -43,7 +43,7 @@ import quire.protocol.Layout.Struct;
 
 /** The cases are generated from the sealed types, so a new kind or field is covered without an edit here. */
 class FormatEvolutionTest {
-    private static final int METADATA_FORMAT = 2;
+    private static final int METADATA_FORMAT = 3;
     private static final Layout NEW_FIELDS =
             new Plain(new ByteWriter().int64(-1).string("new"));
 

@@ -22,6 +22,7 @@ import quire.model.Message;
 import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.Receipt;
+import quire.model.Route;
 import quire.model.Tenant;
 import quire.model.Topic;
 import quire.protocol.Layout.Plain;
@@ -66,6 +67,7 @@ final class Samples {
             long nextProducerId,
             List<NodeInfo> nodes,
             List<JournalRow> journals,
+            List<Route> routes,
             CatalogRows catalog,
             List<Receipt> receipts) {}
 

@@ -181,7 +181,7 @@ final class GroupsFixture implements AutoCloseable {
     }
 
     int journal() {
-        return topic(InternalTopics.GROUPS).journalOf(shard());
+        return topic(InternalTopics.GROUPS).birthJournal(shard());
     }
 
     long shardBytes() {

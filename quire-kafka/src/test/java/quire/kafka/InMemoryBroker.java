@@ -241,7 +241,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     private AppendResult commit(Topic topic, int partition, byte[] batch, long expectedOffset) {
-        InMemoryJournal journal = led.get(topic.journalOf(partition));
+        InMemoryJournal journal = led.get(topic.birthJournal(partition));
         if (journal == null) {
             return AppendResult.refused(Outcome.NOT_LEADER);
         }

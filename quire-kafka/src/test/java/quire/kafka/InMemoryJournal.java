@@ -14,6 +14,7 @@ import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
+import quire.model.Route;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
 
@@ -49,6 +50,11 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
             }
             return batches;
         }
+    }
+
+    @Override
+    public boolean serves(Route route) {
+        return true;
     }
 
     @Override
@@ -105,13 +111,13 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
-    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+    public CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes) {
         broker.diskReads.incrementAndGet();
         if (broker.damaged) {
             return CompletableFuture.failedFuture(new IllegalStateException("bad checksum"));
         }
         CompletableFuture<List<CommittedBatch>> read = broker.diskTurn.thenCompose(
-                _ -> broker.ask(() -> broker.log(topic.partitionId(partition)).from(offset, maxBytes)));
+                _ -> broker.ask(() -> broker.log(route.pieceId()).from(offset, maxBytes)));
         read.whenComplete((_, _) -> broker.cancelledReads.addAndGet(read.isCancelled() ? 1 : 0));
         return read;
     }
@@ -122,9 +128,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
-    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
-            Topic topic, int partition, long offset, long timestamp) {
-        Log log = broker.log(topic.partitionId(partition));
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
+        Log log = broker.log(route.pieceId());
         return broker.ask(() -> log.from(Math.max(offset, log.startOffset), Integer.MAX_VALUE).stream()
                 .map(CommittedBatch::bytes)
                 .filter(bytes -> Batches.maxTimestamp(bytes) >= timestamp)
@@ -140,8 +145,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
-    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int asked) {
-        Log log = broker.log(topic.partitionId(partition));
+    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, Route route, int asked) {
+        Log log = broker.log(route.pieceId());
         return broker.ask(() -> {
             var end = new EpochEnd(asked, log.startOffset);
             for (CommittedBatch batch : log.byEndOffset.values()) {
@@ -153,9 +158,9 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     }
 
     @Override
-    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
+    public CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset) {
         return broker.ask(() -> {
-            Log log = broker.log(topic.partitionId(partition));
+            Log log = broker.log(route.pieceId());
             log.startOffset = Math.max(log.startOffset, startOffset);
             log.byEndOffset.headMap(startOffset, true).clear();
             return Outcome.OK;

@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quire.model.Change;
 import quire.model.Quota;
+import quire.model.Route;
 import quire.model.Topic;
 
 /** ListOffsets and OffsetForLeaderEpoch. */
@@ -213,7 +214,9 @@ class OffsetLookupTest {
     }
 
     private void trimTo(long offset) {
-        new InMemoryJournal(node.broker, 0).trim(topic, 0, offset).join();
+        new InMemoryJournal(node.broker, 0)
+                .trim(topic, Route.first(topic.partitionId(0), topic.birthJournal(0)), offset)
+                .join();
     }
 
     private List<ListOffsetsPartitionResponse> listed() {

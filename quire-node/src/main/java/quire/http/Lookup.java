@@ -119,7 +119,10 @@ final class Lookup {
             Map<TopicPartition, Long> ends = offsets(admin, shown, OffsetSpec.latest());
             var partitions = new ArrayList<Partition>();
             for (TopicPartition each : shown) {
-                JournalRow row = cluster.topology().journal(topic.journalOf(each.partition()));
+                JournalRow row = cluster.topology()
+                        .journal(cluster.catalog()
+                                .routeOf(topic, each.partition())
+                                .journal());
                 partitions.add(
                         new Partition(each.partition(), row.id(), row.leader(), starts.get(each), ends.get(each)));
             }

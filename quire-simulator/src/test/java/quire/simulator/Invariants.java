@@ -234,7 +234,7 @@ final class Invariants {
             case Payload.ExpireProducers(var cutoffs) ->
                 cutoffs.forEach(cutoff ->
                         cluster.partition(cutoff.partitionId()).history.onProducersExpired());
-            case Payload.EpochStart _ -> {}
+            default -> {}
         }
     }
 

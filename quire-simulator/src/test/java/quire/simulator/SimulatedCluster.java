@@ -22,6 +22,7 @@ import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.PieceIds;
 import quire.model.Topic;
 import quire.model.Topology;
 
@@ -179,7 +180,7 @@ public final class SimulatedCluster {
     }
 
     SimulatedPartition partition(long id) {
-        return requireNonNull(partitions.get(id));
+        return requireNonNull(partitions.get(PieceIds.partitionOf(id)));
     }
 
     /** How many commits the controllers have made. */

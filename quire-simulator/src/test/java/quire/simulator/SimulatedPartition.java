@@ -18,8 +18,11 @@ import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.CommittedBatch;
 import quire.model.JournalRow;
+import quire.model.Move;
 import quire.model.NodeInfo;
+import quire.model.Route;
 import quire.model.Topic;
+import quire.protocol.MoveMessage;
 
 /** One partition as clients see it. Every answer that passes through here is checked against what was committed. */
 public final class SimulatedPartition {
@@ -28,7 +31,7 @@ public final class SimulatedPartition {
     private final World world;
     private final int index;
     private final long id;
-    private final int journal;
+    private Route lastKnownRoute;
     private Topic lastKnownTopic;
 
     SimulatedPartition(SimulatedCluster cluster, Topic topic, int index) {
@@ -37,7 +40,7 @@ public final class SimulatedPartition {
         this.lastKnownTopic = topic;
         this.index = index;
         this.id = topic.partitionId(index);
-        this.journal = topic.journalOf(index);
+        this.lastKnownRoute = Route.first(id, topic.birthJournal(index));
         this.history = new PartitionHistory(world, this);
     }
 
@@ -52,7 +55,27 @@ public final class SimulatedPartition {
     }
 
     public int journal() {
-        return journal;
+        return route().journal();
+    }
+
+    /** As the controller has it now. */
+    public Route route() {
+        lastKnownRoute = cluster.consensus.committed().catalog().routes().latest(lastKnownRoute);
+        return lastKnownRoute;
+    }
+
+    /** Asks its leader once, as the controller would. Doesn't wait. */
+    public void requestMove(int journal) {
+        if (row().hasLeader() && leader().process() instanceof NodeProcess process) {
+            var request = new MoveMessage.RequestMoves(journal(), row().epoch(), List.of(Move.of(route(), journal)));
+            process.engine().execute(() -> leader().broker().receive(process.member, request));
+        }
+    }
+
+    /** Runs the cluster until it is served in that journal. */
+    public void moveTo(int journal) {
+        requestMove(journal);
+        cluster.runUntil(() -> journal() == journal && isServed(), ofSeconds(10));
     }
 
     boolean isDeleted() {
@@ -100,7 +123,9 @@ public final class SimulatedPartition {
 
     /** Null unless the node claims to lead, rightly or not. */
     public @Nullable LedJournal ledBy(SimulatedNode node) {
-        return node.isRunning() ? node.broker().led(journal()) : null;
+        return node.isRunning() && node.broker().led(journal()) instanceof LedJournal led && led.serves(route())
+                ? led
+                : null;
     }
 
     List<SimulatedNode> claimants() {
@@ -165,11 +190,11 @@ public final class SimulatedPartition {
     public CompletableFuture<List<String>> readVia(SimulatedNode node, long offset, int maxBytes) {
         LedJournal led = requireNonNull(ledBy(node));
         boolean badDisk = node.hasBadDisk();
-        long end = led.nextOffset(id());
-        ByteBuffer fresh = led.readFresh(id(), offset, maxBytes, ByteBuffer::allocate);
+        long end = led.nextOffset(route().pieceId());
+        ByteBuffer fresh = led.readFresh(route().pieceId(), offset, maxBytes, ByteBuffer::allocate);
         CompletableFuture<List<byte[]>> read = fresh != null
                 ? CompletableFuture.completedFuture(split(fresh))
-                : led.read(lastKnownTopic, index, offset, maxBytes)
+                : led.read(lastKnownTopic, route(), offset, maxBytes)
                         .thenApply(batches ->
                                 batches.stream().map(CommittedBatch::bytes).toList());
         return read.whenComplete((batches, failure) -> {
@@ -203,7 +228,8 @@ public final class SimulatedPartition {
         LedJournal led = requireNonNull(ledBy(leader()));
         List<String> texts = new ArrayList<>();
         // The stories write one record to a batch.
-        for (long start = led.startOffset(id()); start + texts.size() < led.nextOffset(id()); ) {
+        for (long start = led.startOffset(route().pieceId());
+                start + texts.size() < led.nextOffset(route().pieceId()); ) {
             texts.addAll(cluster.await(readVia(leader(), start + texts.size(), 1 << 20)));
         }
         return texts;
@@ -222,8 +248,8 @@ public final class SimulatedPartition {
         long startBefore = history.startOffset();
         long nextBefore = history.nextOffset();
         return led.confirm().thenApply(confirmed -> {
-            long start = led.startOffset(id());
-            long next = led.nextOffset(id());
+            long start = led.startOffset(route().pieceId());
+            long next = led.nextOffset(route().pieceId());
             boolean isStale = confirmed && (start < startBefore || next < nextBefore) && !isDeleted();
             if (keepsPromises() && (isStale || start > history.startOffset() || next > history.nextOffset())) {
                 throw world.violation(
@@ -231,9 +257,10 @@ public final class SimulatedPartition {
                         node, this, startBefore, nextBefore, start, next);
             }
             int startEpoch = start < next ? history.epochAt(start) : led.epoch();
-            if (keepsPromises() && confirmed && !isDeleted() && led.startEpoch(id()) != startEpoch) {
+            if (keepsPromises() && confirmed && !isDeleted() && led.startEpoch(route().pieceId()) != startEpoch) {
                 throw world.violation(
-                        "%s said that %s starts in epoch %d, not %d", node, this, led.startEpoch(id()), startEpoch);
+                        "%s said that %s starts in epoch %d, not %d",
+                        node, this, led.startEpoch(route().pieceId()), startEpoch);
             }
             return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
         });
@@ -242,8 +269,8 @@ public final class SimulatedPartition {
     /** Asks a node that claims to lead where an epoch up to its own ends. Fails if the index is damaged there. */
     public CompletableFuture<EpochEnd> epochEndVia(SimulatedNode node, int epoch) {
         LedJournal led = requireNonNull(ledBy(node));
-        long end = led.nextOffset(id());
-        return led.findEpochEnd(lastKnownTopic, index, epoch).thenApply(answer -> {
+        long end = led.nextOffset(route().pieceId());
+        return led.findEpochEnd(lastKnownTopic, route(), epoch).thenApply(answer -> {
             if (keepsPromises() && !isDeleted() && ledBy(node) == led) {
                 history.checkEpochEnd(node, epoch, answer, end);
             }
@@ -254,7 +281,7 @@ public final class SimulatedPartition {
     /** Deletes the messages before an offset, through a node that claims to lead. */
     public CompletableFuture<Outcome> trimVia(SimulatedNode node, long offset) {
         history.onTrimRequest(offset);
-        return requireNonNull(ledBy(node)).trim(lastKnownTopic, index, offset).thenApply(outcome -> {
+        return requireNonNull(ledBy(node)).trim(lastKnownTopic, route(), offset).thenApply(outcome -> {
             if (outcome == Outcome.OK && history.startOffset() < offset && keepsPromises() && !isDeleted()) {
                 throw world.violation("%s acknowledged a trim of %s to %d that isn't committed", node, this, offset);
             }

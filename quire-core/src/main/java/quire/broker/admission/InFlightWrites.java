@@ -71,7 +71,7 @@ final class InFlightWrites {
                     .accept(new AppendResult(
                             Outcome.OK,
                             done.baseOffset(),
-                            replica.state().startOffset(done.write().partitionId())));
+                            replica.state().firstRetainedOffset(done.write().pieceId())));
         }
     }
 

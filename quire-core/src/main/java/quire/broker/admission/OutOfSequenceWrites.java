@@ -39,9 +39,8 @@ final class OutOfSequenceWrites {
             return;
         }
         searches.merge(tenant, 1, Integer::sum);
-        long startOffset = led.startOffset(write.partitionId());
-        DuplicateBatchSearch.Reader reader =
-                (offset, bytes) -> led.read(write.topic(), write.partition(), offset, bytes);
+        long startOffset = led.startOffset(write.pieceId());
+        DuplicateBatchSearch.Reader reader = (offset, bytes) -> led.read(write.topic(), write.route(), offset, bytes);
         new DuplicateBatchSearch(write.batch(), startOffset, reader)
                 .backFrom(latestOffset)
                 .whenCompleteAsync(

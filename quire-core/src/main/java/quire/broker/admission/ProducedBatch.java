@@ -4,13 +4,20 @@ import java.util.function.Consumer;
 import quire.broker.AppendResult;
 import quire.broker.Outcome;
 import quire.broker.status.Telemetry;
+import quire.model.Route;
 import quire.model.Topic;
 
 /** A client's batch on its way through the engine. */
 public record ProducedBatch(
-        Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done, long arrivedNanos) {
-    public long partitionId() {
-        return topic.partitionId(partition);
+        Topic topic, Route route, byte[] batch, long expectedOffset, Consumer<AppendResult> done, long arrivedNanos) {
+    public long pieceId() {
+        return route.pieceId();
+    }
+
+    public ProducedBatch routedBy(Route latest) {
+        return latest.equals(route)
+                ? this
+                : new ProducedBatch(topic, latest, batch, expectedOffset, done, arrivedNanos);
     }
 
     public void refuse(Outcome outcome, Telemetry telemetry) {

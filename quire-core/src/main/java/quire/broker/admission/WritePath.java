@@ -1,5 +1,6 @@
 package quire.broker.admission;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import quire.broker.Broker;
 import quire.broker.Outcome;
@@ -65,6 +66,11 @@ public final class WritePath {
         return !waiting.isEmpty();
     }
 
+    /** Gives up, in order, the waiting writes of a partition that has been routed away. */
+    public List<ProducedBatch> withdraw(String tenant, long partitionId) {
+        return waiting.removeIf(tenant, write -> write.route().partitionId() == partitionId);
+    }
+
     public void admitWaiting() {
         ProducedBatch write;
         while (!waiting.isEmpty() && inFlight.hasRoom() && (write = waiting.poll(inFlight::hasRoomFor)) != null) {
@@ -77,10 +83,13 @@ public final class WritePath {
             refusals.refuse(write, Outcome.DELETED);
             return;
         }
+        if (!catalog.routes().latest(write.route()).equals(write.route()) || !sequencer.isOpen(write.route())) {
+            refusals.refuse(write, Outcome.NOT_LEADER);
+            return;
+        }
         // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
         // appended.
-        switch (sequencer.judge(
-                write.partitionId(), write.batch(), write.topic().firstNewProducerId())) {
+        switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId())) {
             case Sequencer.Repeat(long baseOffset) -> inFlight.await(write, baseOffset);
             case Sequencer.OldRepeat(long latestOffset) -> outOfSequence.answerFromLog(write, latestOffset);
             case Sequencer.Verdict verdict -> admitNew(write, verdict);
@@ -109,8 +118,8 @@ public final class WritePath {
             return;
         }
         spaceAdmission.charge(write, journalId);
-        Batches.stamp(write.batch(), baseOffset, log.epoch());
-        Payload.Batch batch = new Payload.Batch(write.partitionId(), write.batch());
+        Batches.stamp(write.batch(), baseOffset, write.route().clientEpoch(log.epoch()));
+        Payload.Batch batch = new Payload.Batch(write.pieceId(), write.batch());
         sequencer.appended(log.leader().append(batch), batch);
         inFlight.await(write, baseOffset);
     }

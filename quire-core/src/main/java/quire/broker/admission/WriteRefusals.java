@@ -16,7 +16,7 @@ public final class WriteRefusals {
     }
 
     public void refuse(ProducedBatch write, Outcome outcome) {
-        turnedAway.note(write.topic().tenant(), write.partitionId(), write.batch());
+        turnedAway.note(write.topic().tenant(), write.pieceId(), write.batch());
         write.refuse(outcome, telemetry);
     }
 

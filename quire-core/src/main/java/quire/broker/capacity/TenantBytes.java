@@ -38,7 +38,7 @@ public final class TenantBytes {
         for (Topic topic : catalog.topicsOf(tenant)) {
             partitions += topic.partitionCount();
             for (int index = 0; index < topic.partitionCount(); index++) {
-                int journal = topic.journalOf(index);
+                int journal = topic.birthJournal(index);
                 if (journals != null && !journals.contains(journal)) {
                     continue;
                 }

@@ -75,7 +75,7 @@ public final class DamageTrimmer {
                     journal.replica().startOffset(id),
                     trim.startOffset() - 1,
                     topic == null ? "a deleted topic" : topic.name(),
-                    Topic.indexOf(id),
+                    topic == null ? "?" : topic.indexOf(id),
                     journal.id());
             log.appendEvenIfClosed(new Payload.Trims(List.of(trim)));
         }

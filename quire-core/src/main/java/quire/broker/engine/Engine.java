@@ -12,7 +12,6 @@ import quire.broker.BrokerStatus;
 import quire.broker.EngineConfig;
 import quire.broker.Host;
 import quire.broker.LedJournal;
-import quire.broker.Outcome;
 import quire.broker.ServingState;
 import quire.broker.admission.InFlightWindow;
 import quire.broker.admission.ProducedBatch;
@@ -23,6 +22,7 @@ import quire.broker.journal.BrokerListeners;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
 import quire.broker.journal.LedJournals;
+import quire.broker.journal.WriteDispatcher;
 import quire.broker.link.ControllerContact;
 import quire.broker.link.NodeMessenger;
 import quire.broker.link.SuspectedNodes;
@@ -44,11 +44,13 @@ import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NodeInfo;
+import quire.model.Route;
 import quire.model.Topic;
 import quire.model.Topology;
 import quire.partition.JournalState;
 import quire.protocol.ControlMessage;
 import quire.protocol.CopyMessage;
+import quire.protocol.MoveMessage;
 import quire.protocol.ReplicationMessage;
 import quire.protocol.StoredBytesMessage;
 import quire.storage.Store;
@@ -74,6 +76,7 @@ public final class Engine implements Broker {
     private final BacklogReads backlogReads;
     private final CatchUpBudget catchUpBudget;
     private final HostedJournals journals;
+    private final WriteDispatcher writes;
     private final MetadataFeed feed;
     private final AdminCalls admin;
     private final ProducerIds producerIds;
@@ -104,8 +107,20 @@ public final class Engine implements Broker {
         var leaders =
                 new LeaderRoleAssembler(messenger, host, writePaths, backlogReads, delays, telemetry, led, listeners);
         var assembler = new JournalAssembler(
-                config, host, store, cluster, messenger, leaders, catchUpBudget, maintenance, scheduler, telemetry);
-        journals = new HostedJournals(nodeId(), store, catalog, assembler::create, scheduler, listeners, host::fail);
+                config,
+                host,
+                store,
+                cluster,
+                messenger,
+                leaders,
+                catchUpBudget,
+                maintenance,
+                scheduler,
+                telemetry,
+                this::onMoved);
+        writes = new WriteDispatcher(catalog, this::hosted, telemetry);
+        journals = new HostedJournals(
+                nodeId(), store, catalog, assembler::create, writes, scheduler, listeners, host::fail);
 
         var cache = new CatalogCache(catalog, store::space, maintenance, host::saveCatalog);
         feed = new MetadataFeed(config, cluster, store, host, messenger, cache, telemetry, journals, this::onMetadata);
@@ -120,6 +135,18 @@ public final class Engine implements Broker {
                 new PreferredLeadershipWait(nodeId(), () -> store.stats().logBytes());
         status = new NodeStatusTracker(nodeId(), notices, leadershipWait, telemetry, host::elapsedNanos);
         store.listen(journals);
+    }
+
+    private @Nullable HostedJournal hosted(int journal) {
+        return journals.get(journal);
+    }
+
+    /** The news may come in the middle of a commit, which must not be entered again. */
+    private void onMoved(long partitionId) {
+        host.engine().execute(() -> {
+            writes.reconsider(partitionId);
+            listeners.moved(partitionId);
+        });
     }
 
     private @Nullable JournalState stateIfInSync(int journal) {
@@ -137,6 +164,7 @@ public final class Engine implements Broker {
             case ReplicationMessage replication ->
                 withJournal(replication.journal(), journal -> journal.roles().receive(from, replication));
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
+            case MoveMessage move -> withJournal(move.journal(), journal -> journal.receive(from, move));
             case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
             case ControlMessage.Yield request ->
                 withJournal(request.journal(), journal -> journal.roles().onYield(request));
@@ -211,6 +239,7 @@ public final class Engine implements Broker {
         window.tick();
         spaceAdmission.tick();
         journals.all().forEach(HostedJournal::tick);
+        writes.tick();
         store.tick(host.elapsedNanos() / 1_000_000);
         telemetry.tick(host.elapsedNanos());
         leadershipWait.tick(topology, feed.isRegistered());
@@ -280,15 +309,9 @@ public final class Engine implements Broker {
 
     @Override
     public void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
-        ProducedBatch write = new ProducedBatch(topic, partition, batch, expectedOffset, done, host.elapsedNanos());
-        host.engine().execute(() -> {
-            HostedJournal journal = journals.get(topic.journalOf(partition));
-            if (journal == null) {
-                write.refuse(Outcome.NOT_LEADER, telemetry);
-            } else {
-                journal.roles().submit(write);
-            }
-        });
+        Route route = cluster.catalog().routeOf(topic, partition);
+        ProducedBatch write = new ProducedBatch(topic, route, batch, expectedOffset, done, host.elapsedNanos());
+        host.engine().execute(() -> writes.dispatch(write));
     }
 
     @Override

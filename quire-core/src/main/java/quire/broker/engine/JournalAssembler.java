@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quire.broker.EngineConfig;
 import quire.broker.Host;
@@ -14,6 +15,7 @@ import quire.broker.journal.HostedJournal;
 import quire.broker.journal.LeaderRoleFactory;
 import quire.broker.journal.RoleSwitch;
 import quire.broker.link.NodeMessenger;
+import quire.broker.move.JournalMoves;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.ProducerExpiry;
 import quire.broker.retention.Retention;
@@ -37,6 +39,7 @@ final class JournalAssembler {
     private final MaintenanceQueue maintenance;
     private final SendScheduler scheduler;
     private final Telemetry telemetry;
+    private final LongConsumer onMoved;
 
     JournalAssembler(
             EngineConfig config,
@@ -48,7 +51,8 @@ final class JournalAssembler {
             CatchUpBudget catchUpBudget,
             MaintenanceQueue maintenance,
             SendScheduler scheduler,
-            Telemetry telemetry) {
+            Telemetry telemetry,
+            LongConsumer onMoved) {
         this.config = config;
         this.host = host;
         this.store = store;
@@ -59,24 +63,28 @@ final class JournalAssembler {
         this.maintenance = maintenance;
         this.scheduler = scheduler;
         this.telemetry = telemetry;
+        this.onMoved = onMoved;
     }
 
     HostedJournal create(JournalRow row) {
         Replica replica = store.replica(row.id());
         var journal = new LocalJournal(config.self(), row, replica, cluster::topology, host::elapsedNanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
+        var moves = new JournalMoves(journal, cluster.catalog(), messenger, messenger::tellController, onMoved);
         var roles = new RoleSwitch(
                 journal,
                 messenger,
                 leaders,
                 () -> new FollowerRole(journal, messenger, catchUpBudget, pullers),
                 new WriteRefusals(host::elapsedNanos, telemetry),
+                moves::act,
                 scheduler);
         var expiry = new ProducerExpiry(replica, cluster, config.maxProducers());
         var trimmer = new DamageTrimmer(journal, roles::leaderLog, cluster.catalog(), maintenance, host.engine());
         return new HostedJournal(
                 journal,
                 roles,
+                moves,
                 new Retention(replica, journal.clock(), cluster.catalog(), expiry, host.maintenance(), host.engine()),
                 new ReplicaRepair(journal, pullers.get(), trimmer),
                 new CopySource(replica, messenger, maintenance, host.engine(), config.copyReplyBytes()),

@@ -23,6 +23,11 @@ public final class BrokerListeners implements Broker.Listener {
     }
 
     @Override
+    public void moved(long partitionId) {
+        all.forEach(listener -> listener.moved(partitionId));
+    }
+
+    @Override
     public void leadershipChanged(int journal) {
         all.forEach(listener -> listener.leadershipChanged(journal));
     }

@@ -4,6 +4,7 @@ import java.util.function.LongSupplier;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.catchup.CopySource;
 import quire.broker.catchup.ReplicaRepair;
+import quire.broker.move.JournalMoves;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.Retention;
 import quire.broker.status.Telemetry;
@@ -12,12 +13,14 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.OffsetRange;
 import quire.protocol.CopyMessage;
+import quire.protocol.MoveMessage;
 import quire.replication.Surroundings;
 
-/** This node's replica of one journal: its role, and the retention, repair and copying that go on in any role. */
+/** This node's replica of one journal: its role, and the moves, retention, repair and copying that go on in any role. */
 public final class HostedJournal {
     private final LocalJournal journal;
     private final RoleSwitch roles;
+    private final JournalMoves moves;
     private final Retention retention;
     private final ReplicaRepair repair;
     private final CopySource copySource;
@@ -28,6 +31,7 @@ public final class HostedJournal {
     public HostedJournal(
             LocalJournal journal,
             RoleSwitch roles,
+            JournalMoves moves,
             Retention retention,
             ReplicaRepair repair,
             CopySource copySource,
@@ -36,6 +40,7 @@ public final class HostedJournal {
             LongSupplier nanos) {
         this.journal = journal;
         this.roles = roles;
+        this.moves = moves;
         this.retention = retention;
         this.repair = repair;
         this.copySource = copySource;
@@ -54,6 +59,10 @@ public final class HostedJournal {
 
     public RoleSwitch roles() {
         return roles;
+    }
+
+    JournalMoves moves() {
+        return moves;
     }
 
     Retention retention() {
@@ -86,13 +95,21 @@ public final class HostedJournal {
                 boolean repaired = message instanceof CopyMessage.SomeBatches batches && repair.onBatches(batches);
                 if (!repaired && roles.following() instanceof FollowerRole following && following.receive(message)) {
                     retention.onStateReplaced();
+                    moves.onStateReplaced();
                 }
             }
         }
     }
 
+    public void receive(Member from, MoveMessage message) {
+        if (journal.replica().applyFailure() == null) {
+            moves.receive(from, message, roles.leaderLog());
+        }
+    }
+
     void onApplied(Entry entry) {
         retention.onApplied(entry);
+        moves.onApplied(entry);
         if (roles.leading() instanceof LeaderRole leading) {
             leading.onApplied(entry);
         }
@@ -114,6 +131,7 @@ public final class HostedJournal {
         roles.tick();
         // Out of touch with the controller, this node might not have heard that a topic is to be kept for longer.
         retention.tick(surroundings.hearsController() ? roles.leaderLog() : null);
+        moves.tick(roles.leaderLog());
         repair.tick();
     }
 

@@ -20,6 +20,7 @@ import quire.model.Entry;
 import quire.model.JournalRow;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.Route;
 import quire.model.Tenant;
 import quire.model.Topic;
 import quire.model.Topology;
@@ -34,6 +35,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     private final Store store;
     private final Catalog catalog;
     private final Function<JournalRow, HostedJournal> factory;
+    private final WriteDispatcher writes;
     private final SendScheduler scheduler;
     private final Broker.Listener listeners;
     private final Consumer<String> stopNode;
@@ -46,6 +48,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
             Store store,
             Catalog catalog,
             Function<JournalRow, HostedJournal> factory,
+            WriteDispatcher writes,
             SendScheduler scheduler,
             Broker.Listener listeners,
             Consumer<String> stopNode) {
@@ -53,6 +56,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         this.store = store;
         this.catalog = catalog;
         this.factory = factory;
+        this.writes = writes;
         this.scheduler = scheduler;
         this.listeners = listeners;
         this.stopNode = stopNode;
@@ -126,6 +130,22 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         listeners.topicChanged(before, after);
     }
 
+    @Override
+    public void routeChanged(Route route) {
+        if (hosted.get(route.journal()) instanceof HostedJournal target) {
+            target.moves().onRoutedHere(route);
+            target.roles().settleSoon();
+        }
+        if (hosted.get(route.from()) instanceof HostedJournal source) {
+            LeaderRole leading = source.roles().leading();
+            if (leading != null && catalog.topicOfPartition(route.partitionId()) instanceof Topic topic) {
+                writes.takeBack(route.partitionId(), leading.withdraw(topic.tenant(), route.partitionId()));
+            }
+            source.moves().onRoutedAway(route, leading != null);
+            source.roles().settleSoon();
+        }
+    }
+
     /** A change of the default visits every partition here, once, since any of them may now be due sooner. */
     @Override
     public void retentionCapChanged(String tenant) {
@@ -138,9 +158,10 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
 
     private void reconsiderRetention(Topic topic) {
         for (int index = 0; index < topic.partitionCount(); index++) {
-            HostedJournal journal = hosted.get(topic.journalOf(index));
+            Route route = catalog.routeOf(topic, index);
+            HostedJournal journal = hosted.get(route.journal());
             if (journal != null) {
-                journal.retention().reconsider(topic.partitionId(index));
+                journal.retention().reconsider(route.pieceId());
             }
         }
     }

@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import java.util.List;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
@@ -12,6 +13,7 @@ import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
 import quire.model.Entry;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.Ticks;
 import quire.protocol.NodeReport;
 import quire.replication.JournalLeader;
@@ -63,11 +65,15 @@ public final class LeaderRole {
         writes.submit(write);
     }
 
+    List<ProducedBatch> withdraw(String tenant, long partitionId) {
+        return writes.withdraw(tenant, partitionId);
+    }
+
     void onApplied(Entry entry) {
         if (log.isServing() && entry.payload() instanceof Payload.Batch batch) {
             writes.onApplied(entry, batch);
             committed.add(batch.bytes().length);
-            listeners.committed(batch.partitionId());
+            listeners.committed(PieceIds.partitionOf(batch.partitionId()));
         }
     }
 

@@ -1,10 +1,12 @@
 package quire.broker.journal;
 
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.admission.ProducedBatch;
 import quire.broker.admission.WriteRefusals;
+import quire.broker.replica.ControlLog;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.scheduling.SendScheduler;
@@ -24,6 +26,7 @@ public final class RoleSwitch {
     private final LeaderRoleFactory leaders;
     private final Supplier<FollowerRole> followers;
     private final WriteRefusals refusals;
+    private final Consumer<ControlLog> afterEachTurn;
     private final Runnable settleSoon;
     private final HandoverGracePeriod handover = new HandoverGracePeriod();
     private @Nullable LeaderRole leading;
@@ -38,12 +41,14 @@ public final class RoleSwitch {
             LeaderRoleFactory leaders,
             Supplier<FollowerRole> followers,
             WriteRefusals refusals,
+            Consumer<ControlLog> afterEachTurn,
             SendScheduler scheduler) {
         this.journal = journal;
         this.surroundings = surroundings;
         this.leaders = leaders;
         this.followers = followers;
         this.refusals = refusals;
+        this.afterEachTurn = afterEachTurn;
         this.settleSoon = scheduler.register(this::settle);
     }
 
@@ -178,8 +183,18 @@ public final class RoleSwitch {
         }
     }
 
+    void settleSoon() {
+        settleSoon.run();
+    }
+
     private boolean settle() {
-        return leading != null && leading.settle();
+        LeaderRole role = leading;
+        if (role == null) {
+            return false;
+        }
+        boolean areWritesWaiting = role.settle();
+        afterEachTurn.accept(role.log());
+        return areWritesWaiting;
     }
 
     void tick() {

@@ -64,8 +64,12 @@ public final class NodeMessenger implements Surroundings {
 
     @Override
     public void ask(JournalRequest request) {
+        tellController(new ControlMessage.AboutJournal(request));
+    }
+
+    public void tellController(ControlMessage.ToController message) {
         if (contact.node() != JournalRow.NOBODY) {
-            send(contact.node(), new ControlMessage.AboutJournal(request));
+            send(contact.node(), message);
         }
     }
 }

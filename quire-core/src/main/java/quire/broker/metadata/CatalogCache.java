@@ -52,7 +52,10 @@ public final class CatalogCache {
         seenRevision = catalog.revision();
         if ((quietTicks >= QUIET_TICKS && restTicks == 0) || ++unsavedTicks >= MAX_UNSAVED_TICKS) {
             markSaved();
-            restTicks = (catalog.topics().size() + catalog.tenants().rows().size()) / ROWS_PER_TICK_OF_REST;
+            restTicks = (catalog.topics().size()
+                            + catalog.tenants().rows().size()
+                            + catalog.routes().size())
+                    / ROWS_PER_TICK_OF_REST;
             // Rows that change meanwhile lead to another write.
             maintenance.offer(this, () -> save.accept(CatalogImage.of(catalog).encode()));
         }

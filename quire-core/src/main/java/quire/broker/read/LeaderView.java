@@ -17,6 +17,8 @@ import quire.model.CommittedBatch;
 import quire.model.Headroom;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.Route;
+import quire.model.SealedPiece;
 import quire.model.Topic;
 import quire.partition.Partition;
 import quire.replication.JournalClock;
@@ -52,30 +54,41 @@ public final class LeaderView implements LedJournal {
     }
 
     @Override
+    public boolean serves(Route route) {
+        return replica.state().isOpen(route);
+    }
+
+    @Override
     public long nowMillis() {
         return clock.nowMillis();
     }
 
     @Override
-    public long startOffset(long partitionId) {
-        return replica.state().startOffset(partitionId);
+    public long startOffset(long pieceId) {
+        return replica.state().firstRetainedOffset(pieceId);
     }
 
     @Override
-    public int startEpoch(long partitionId) {
-        Partition partition = replica.state().partition(partitionId);
-        return partition == null || partition.isEmpty() ? epoch() : partition.startEpoch();
+    public int startEpoch(long pieceId) {
+        Partition partition = replica.state().partition(pieceId);
+        if (partition == null) {
+            return epoch();
+        }
+        if (partition.piece().oldestRetained() instanceof SealedPiece oldest) {
+            return oldest.startEpoch();
+        }
+        return partition.isEmpty() ? epoch() + partition.piece().epochShift() : partition.startEpoch();
     }
 
     @Override
-    public long nextOffset(long partitionId) {
-        return replica.state().nextOffset(partitionId);
+    public long nextOffset(long pieceId) {
+        return replica.state().nextOffset(pieceId);
     }
 
     @Override
-    public long retainedBytes(long partitionId) {
-        Partition partition = replica.state().partition(partitionId);
-        return partition == null ? 0 : partition.retainedBytes();
+    public long retainedBytes(long pieceId) {
+        Partition partition = replica.state().partition(pieceId);
+        return partition == null ? 0 : partition.retainedBytesWithHistory();
     }
 
     @Override
@@ -91,19 +104,18 @@ public final class LeaderView implements LedJournal {
     }
 
     @Override
-    public @Nullable ByteBuffer readFresh(
-            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
-        return replica.readFresh(partitionId, offset, maxBytes, allocator);
+    public @Nullable ByteBuffer readFresh(long pieceId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        return replica.readFresh(pieceId, offset, maxBytes, allocator);
     }
 
     @Override
-    public boolean isFresh(long partitionId, long offset) {
-        return replica.isFresh(partitionId, offset);
+    public boolean isFresh(long pieceId, long offset) {
+        return replica.isFresh(pieceId, offset);
     }
 
     @Override
-    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
-        long id = topic.partitionId(partition);
+    public CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes) {
+        long id = route.pieceId();
         int cost = READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retainedBytes(id));
         return backlogReads.fetch(
                 topic.tenant(),
@@ -113,34 +125,32 @@ public final class LeaderView implements LedJournal {
     }
 
     @Override
-    public boolean isReadUrgent(long partitionId, long offset) {
-        return backlogReads.hasEarned(consumerAt(partitionId, offset));
+    public boolean isReadUrgent(long pieceId, long offset) {
+        return backlogReads.hasEarned(consumerAt(pieceId, offset));
     }
 
-    private BacklogReads.Consumer consumerAt(long partitionId, long offset) {
+    private BacklogReads.Consumer consumerAt(long pieceId, long offset) {
         return new BacklogReads.Consumer(
-                partitionId,
+                pieceId,
                 offset,
-                () -> replica.state().partition(partitionId) instanceof Partition held ? held.bytesEver() : 0);
+                () -> replica.state().partition(pieceId) instanceof Partition held ? held.bytesEver() : 0);
     }
 
     @Override
-    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
-            Topic topic, int partition, long offset, long timestamp) {
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
         return backlogReads.submit(
                 topic.tenant(),
                 READ_COST,
-                () -> Optional.ofNullable(
-                        replica.firstBatchWithTimestamp(topic.partitionId(partition), offset, timestamp)));
+                () -> Optional.ofNullable(replica.firstBatchWithTimestamp(route.pieceId(), offset, timestamp)));
     }
 
     @Override
-    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch) {
-        long id = topic.partitionId(partition);
+    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, Route route, int epoch) {
+        long id = route.pieceId();
         // The end is read first, so that no batch before it can be of a later epoch than the partition shows.
         long end = nextOffset(id);
         Partition held = replica.state().partition(id);
-        if (held == null || held.startOffset() >= end || epoch == epoch()) {
+        if (held == null || held.startOffset() >= end || epoch == route.clientEpoch(epoch())) {
             return CompletableFuture.completedFuture(new EpochEnd(epoch, end));
         }
         int last = held.lastEpoch();
@@ -155,18 +165,17 @@ public final class LeaderView implements LedJournal {
         return backlogReads.submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
     }
 
-    private EpochEnd searchEpochEnd(long partitionId, int epoch) throws IOException {
-        long end = nextOffset(partitionId);
-        BatchInfo later = replica.firstBatchAfterEpoch(partitionId, epoch);
-        long offset = Math.max(replica.startOffset(partitionId), later == null ? end : later.baseOffset());
-        BatchInfo before = replica.firstBatchAfter(partitionId, offset - 1, Long.MIN_VALUE, 0);
+    private EpochEnd searchEpochEnd(long pieceId, int epoch) throws IOException {
+        long end = nextOffset(pieceId);
+        BatchInfo later = replica.firstBatchAfterEpoch(pieceId, epoch);
+        long offset = Math.max(replica.startOffset(pieceId), later == null ? end : later.baseOffset());
+        BatchInfo before = replica.firstBatchAfter(pieceId, offset - 1, Long.MIN_VALUE, 0);
         return new EpochEnd(before == null ? epoch : Math.min(epoch, before.epoch()), offset);
     }
 
     @Override
-    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
-        return CompletableFuture.supplyAsync(
-                        () -> TrimPoint.at(replica, topic.partitionId(partition), startOffset), engine)
+    public CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset) {
+        return CompletableFuture.supplyAsync(() -> TrimPoint.at(replica, route.pieceId(), startOffset), engine)
                 .thenCompose(point -> backlogReads.submit(topic.tenant(), READ_COST, () -> point.locate(replica)))
                 .thenComposeAsync(trim -> log.appendControl(new Payload.Trims(List.of(trim))), engine)
                 .exceptionally(_ -> Outcome.UNAVAILABLE);

@@ -91,7 +91,7 @@ public final class Retention {
             boolean isGone = Topic.numberOf(partition.id()) < catalog.nextTopicNumber();
             return isGone ? 0 : clock.nowMillis() + RECHECK_MILLIS;
         }
-        if (partition.isEmpty()) {
+        if (partition.isEmpty() || partition.piece().sealed()) {
             return NEVER;
         }
         long limit = topic.retentionBytes();

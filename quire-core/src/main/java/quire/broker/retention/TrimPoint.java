@@ -29,7 +29,7 @@ public record TrimPoint(long offset, long timeMillis, long bytesBefore, Payload.
                 partition.nextOffset(),
                 partition.bytesEver(),
                 replica.state().timeMillis(),
-                replica.state().epoch());
+                replica.state().epoch() + partition.piece().epochShift());
     }
 
     /** Blocks on the disk. */

@@ -79,6 +79,21 @@ public final class FairQueue<T> {
         return dropped;
     }
 
+    /** Removes some of one tenant's work, and returns it in order. */
+    public List<T> removeIf(String tenant, Predicate<T> matches) {
+        Line<T> line = lines.get(tenant);
+        if (line == null) {
+            return List.of();
+        }
+        List<T> removed = line.items.stream().map(Item::value).filter(matches).toList();
+        line.items.removeIf(item -> matches.test(item.value()));
+        if (line.items.isEmpty()) {
+            lines.remove(tenant);
+            byTurn.remove(line);
+        }
+        return removed;
+    }
+
     private T take(Line<T> line) {
         byTurn.remove(line);
         Item<T> item = line.items.remove();

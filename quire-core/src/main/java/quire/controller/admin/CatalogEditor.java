@@ -186,6 +186,7 @@ final class CatalogEditor {
     }
 
     private AdminResult put(Topic topic) {
+        nextTopicNumber = Math.max(nextTopicNumber, topic.lastNumber() + 1);
         edited.put(topic.number(), Optional.of(topic));
         pending.add(new Change.PutTopic(topic));
         return AdminResult.ok(topic.number());

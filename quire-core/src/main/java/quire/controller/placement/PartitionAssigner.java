@@ -49,7 +49,7 @@ public final class PartitionAssigner {
     public Topic grow(Topic topic, int partitions, Stream<Topic> siblings) {
         int had = topic.partitionCount();
         int[] journals = new int[partitions];
-        Arrays.setAll(journals, index -> index < had ? topic.journalOf(index) : JournalRow.NOBODY);
+        Arrays.setAll(journals, index -> index < had ? topic.birthJournal(index) : JournalRow.NOBODY);
         partitionCount += partitions - had;
         pool.replenish(pending, partitionCount);
         if (topic.name().equals(Topic.GROUPS)) {
@@ -105,7 +105,7 @@ public final class PartitionAssigner {
     }
 
     private int homeOf(Topic topic, int index) {
-        return topic.journalOf(index);
+        return topic.birthJournal(index);
     }
 
     /** In groups of equal size, to the emptiest journals, and to each leader once before any twice. */

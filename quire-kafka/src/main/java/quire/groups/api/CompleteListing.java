@@ -123,7 +123,7 @@ public final class CompleteListing implements Broker.Listener {
         Topology topology = directory.topology();
         List<Integer> epochs = new ArrayList<>();
         for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
-            JournalRow row = topology.journal(shards.journalOf(shard));
+            JournalRow row = topology.journal(shards.birthJournal(shard));
             if (!hasCoordinator(row, topology) || wasTakenFromHere(row, topology)) {
                 throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
             }

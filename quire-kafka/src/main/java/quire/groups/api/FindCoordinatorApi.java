@@ -97,7 +97,7 @@ public final class FindCoordinatorApi {
             return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The cluster can't create its groups' topic yet.");
         }
         Topology topology = broker.cluster().topology();
-        int journal = shards.journalOf(Shards.shardOf(key, shards));
+        int journal = shards.birthJournal(Shards.shardOf(key, shards));
         NodeInfo leader = topology.node(topology.journal(journal).leader());
         if (leader == null || !leader.isRunning()) {
             return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The group's journal, " + journal + ", has no leader.");

@@ -128,7 +128,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
      */
     public boolean isOutOfSpace(String groupId) {
         return shardTopic() instanceof Topic topic
-                && broker.led(topic.journalOf(Shards.shardOf(groupId, topic))) instanceof LedJournal journal
+                && broker.led(topic.birthJournal(Shards.shardOf(groupId, topic))) instanceof LedJournal journal
                 && journal.isOutOfSpace();
     }
 
@@ -161,7 +161,7 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
 
     /** Without a controller, the journal's row may go on naming this node long after it has been deposed. */
     private boolean isAssignedHere(Topic topic, int shard) {
-        int journal = topic.journalOf(shard);
+        int journal = topic.birthJournal(shard);
         return broker.servingState() == ServingState.SERVING
                 ? broker.cluster().topology().journal(journal).leader() == broker.nodeId()
                 : broker.led(journal) != null;

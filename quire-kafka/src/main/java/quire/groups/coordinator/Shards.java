@@ -116,7 +116,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     @Override
     public void leadershipChanged(int journal) {
         for (Shard shard : shards) {
-            if (topic.journalOf(shard.index) == journal) {
+            if (topic.birthJournal(shard.index) == journal) {
                 housekeeping.execute(shard::followLeadership);
             }
         }
@@ -147,7 +147,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
         }
 
         void followLeadership() {
-            LedJournal journal = broker.led(topic.journalOf(index));
+            LedJournal journal = broker.led(topic.birthJournal(index));
             if (tenure != null && tenure.journal == journal) {
                 return;
             }

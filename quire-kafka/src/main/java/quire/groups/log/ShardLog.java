@@ -173,7 +173,7 @@ public final class ShardLog {
                 .thenComposeAsync(
                         _ -> reader.readAt(index.liveOffsets(false), endOffset, this::copy), reader.executor())
                 .thenComposeAsync(_ -> lastWrite.thenRun(this::throwIfEnded), reader.executor())
-                .thenCompose(_ -> reader.journal().trim(reader.topic(), reader.shard(), endOffset))
+                .thenCompose(_ -> reader.journal().trim(reader.topic(), reader.route(), endOffset))
                 .whenCompleteAsync(
                         (outcome, _) -> {
                             compacting = false;

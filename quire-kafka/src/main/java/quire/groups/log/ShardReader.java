@@ -13,6 +13,7 @@ import org.apache.kafka.common.record.internal.Record;
 import quire.broker.LedJournal;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
+import quire.model.Route;
 import quire.model.Topic;
 
 /**
@@ -44,7 +45,7 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
         if (offset >= endOffset) {
             return CompletableFuture.completedFuture(null);
         }
-        return journal.read(topic, shard, offset, PIECE_BYTES)
+        return journal.read(topic, route(), offset, PIECE_BYTES)
                 .thenComposeAsync(
                         batches -> {
                             List<Record> records = recordsOf(batches, offset, endOffset);
@@ -73,5 +74,10 @@ record ShardReader(LedJournal journal, Topic topic, int shard, Executor executor
             offset = batch.endOffset();
         }
         return records;
+    }
+
+    /** Shards never move between journals. */
+    Route route() {
+        return Route.first(topic.partitionId(shard), topic.birthJournal(shard));
     }
 }

@@ -100,7 +100,7 @@ public record LogAdmin(Directory directory) {
         }
         // A trim is safe to repeat, and this is the error after which admin clients do repeat it.
         return here.journal()
-                .trim(here.topic(), here.index(), offset)
+                .trim(here.topic(), here.route(), offset)
                 .thenApply(outcome -> outcome == Outcome.OK ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
@@ -126,7 +126,7 @@ public record LogAdmin(Directory directory) {
                 sizes.partitions()
                         .add(new DescribeLogDirsPartition()
                                 .setPartitionIndex(index)
-                                .setPartitionSize(here.journal().retainedBytes(here.partitionId())));
+                                .setPartitionSize(here.journal().retainedBytes(here.pieceId())));
             }
         });
         if (!sizes.partitions().isEmpty()) {

@@ -19,6 +19,8 @@ import quire.kafka.Caller;
 import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Route;
+import quire.model.Routing;
 import quire.model.Topic;
 import quire.model.Topology;
 
@@ -101,14 +103,16 @@ public final class Directory {
         if (!has(topic, partition.index())) {
             return UNKNOWN_NAME;
         }
-        LedJournal journal = broker.led(topic.journalOf(partition.index()));
-        if (journal == null) {
+        Route route = catalog().routeOf(topic, partition.index());
+        LedJournal journal = broker.led(route.journal());
+        if (journal == null || !journal.serves(route)) {
             return NOT_LEADER;
         }
-        if (clientEpoch < 0 || clientEpoch == journal.epoch()) {
-            return new Location.Here(topic, partition.index(), journal);
+        int epoch = route.clientEpoch(journal.epoch());
+        if (clientEpoch < 0 || clientEpoch == epoch) {
+            return new Location.Here(topic, partition.index(), route, journal);
         }
-        return clientEpoch < journal.epoch() ? CLIENT_IS_BEHIND : CLIENT_IS_AHEAD;
+        return clientEpoch < epoch ? CLIENT_IS_BEHIND : CLIENT_IS_AHEAD;
     }
 
     /** The partition's topic, if this node has been elected to lead it, though it may not be serving it yet. */
@@ -117,7 +121,21 @@ public final class Directory {
         if (topic == null) {
             return null;
         }
-        return topology().journal(topic.journalOf(partition.index())).leader() == broker.nodeId() ? topic : null;
+        return isElectedTo(catalog().routeOf(topic, partition.index()).journal()) ? topic : null;
+    }
+
+    /** The partition's topic, if it last moved out of a journal led here. Its next leader may not have heard yet. */
+    public @Nullable Topic topicIfMovedFromHere(PartitionRef partition) {
+        return topicWith(partition) instanceof Topic topic
+                        && catalog().routeOf(topic, partition.index()) instanceof Route route
+                        && route.hasMoved()
+                        && isElectedTo(route.from())
+                ? topic
+                : null;
+    }
+
+    private boolean isElectedTo(int journal) {
+        return topology().journal(journal).leader() == broker.nodeId();
     }
 
     /** The leader to name in a refusal with this error, so that the client needn't ask (KIP-951). */
@@ -129,10 +147,11 @@ public final class Directory {
         if (topic == null) {
             return null;
         }
-        Topology topology = topology();
-        JournalRow row = topology.journal(topic.journalOf(partition.index()));
-        NodeInfo leader = topology.node(row.leader());
-        return leader != null && leader.isRunning() ? new LeaderHint(leader, row.epoch()) : null;
+        Routing routing = broker.cluster().routing();
+        Route route = routing.routes().of(topic, partition.index());
+        JournalRow row = routing.topology().journal(route.journal());
+        NodeInfo leader = routing.topology().node(row.leader());
+        return leader != null && leader.isRunning() ? new LeaderHint(leader, route.clientEpoch(row.epoch())) : null;
     }
 
     /**
@@ -158,7 +177,9 @@ public final class Directory {
     /** Empty if there is no such partition. */
     public IntStream journalOf(PartitionRef partition) {
         Topic topic = topicWith(partition);
-        return topic == null ? IntStream.empty() : IntStream.of(topic.journalOf(partition.index()));
+        return topic == null
+                ? IntStream.empty()
+                : IntStream.of(catalog().routeOf(topic, partition.index()).journal());
     }
 
     /** True once a topic that is missing from the catalog may be called unknown. Soon false if that can't be shown. */
@@ -232,12 +253,14 @@ public final class Directory {
     }
 
     /**
-     * A partition looks empty once it has been deleted, or its journal has left this node. So ask this after reading
+     * A partition looks empty once it has been deleted or has moved, or its journal has left this node. So ask this after reading
      * from it, and before saying that it has no such offset or message.
      */
     public boolean isStillHere(Location.Here here) {
         return !catalog().isDeleted(here.topic().number())
-                && here.journal().equals(broker.led(here.topic().journalOf(here.index())));
+                && here.journal().equals(broker.led(here.route().journal()))
+                && here.journal().serves(here.route())
+                && catalog().routes().latest(here.route()).equals(here.route());
     }
 
     private @Nullable Topic topicWith(PartitionRef partition) {

@@ -2,28 +2,34 @@ package quire.kafka.cluster;
 
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.LedJournal;
+import quire.model.Route;
 import quire.model.Topic;
 
 /** Where a partition is, as far as this node can tell. */
 public sealed interface Location {
     Errors error();
 
-    record Here(Topic topic, int index, LedJournal journal) implements Location {
+    record Here(Topic topic, int index, Route route, LedJournal journal) implements Location {
         @Override
         public Errors error() {
             return Errors.NONE;
         }
 
-        public long partitionId() {
-            return topic.partitionId(index);
+        /** The leader epoch that clients see. */
+        public int epoch() {
+            return route.clientEpoch(journal.epoch());
+        }
+
+        public long pieceId() {
+            return route.pieceId();
         }
 
         public long startOffset() {
-            return journal.startOffset(partitionId());
+            return journal.startOffset(pieceId());
         }
 
         public long nextOffset() {
-            return journal.nextOffset(partitionId());
+            return journal.nextOffset(pieceId());
         }
     }
 

@@ -63,11 +63,11 @@ final class DivergenceChecks {
     private CompletableFuture<Result> run(Portion portion, Location.Here here) {
         int epoch = portion.cursor.lastFetchedEpoch;
         long offset = portion.cursor.offset;
-        int current = here.journal().epoch();
+        int current = here.epoch();
         if (epoch > current) {
             return ifConfirmed(here, new Result(portion, current, Errors.OFFSET_OUT_OF_RANGE, null));
         }
-        CompletableFuture<EpochEnd> search = here.journal().findEpochEnd(here.topic(), here.index(), epoch);
+        CompletableFuture<EpochEnd> search = here.journal().findEpochEnd(here.topic(), here.route(), epoch);
         searches.add(search);
         return search.thenCompose(end -> offset < here.startOffset() || (end.epoch() == epoch && end.offset() >= offset)
                         ? completedFuture(new Result(portion, current, Errors.NONE, null))

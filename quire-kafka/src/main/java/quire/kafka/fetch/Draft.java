@@ -93,20 +93,19 @@ final class Draft {
         }
         if (cursor.watch == null) {
             cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EARLY_MILLIS);
-            session.watches.attach(cursor, topic, cursor.partition.index());
+            session.watches.attach(cursor, session.directory.catalog().routeOf(topic, cursor.partition.index()));
         }
         return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
     }
 
     private void examine(Cursor cursor, Location.Here here) {
         cursor.earlyUntilNanos = 0;
-        session.watches.attach(cursor, here.topic(), here.index()).arm();
+        session.watches.attach(cursor, here.route()).arm();
         // If the leadership or the topic has changed since it was located, that news is still in the mailbox.
         long start = here.startOffset();
         long next = here.nextOffset();
         boolean noNews = cursor.offset == next && next == cursor.toldNextOffset && start == cursor.toldStartOffset;
-        boolean needsCheck = cursor.lastFetchedEpoch >= 0
-                && cursor.checkedInEpoch != here.journal().epoch();
+        boolean needsCheck = cursor.lastFetchedEpoch >= 0 && cursor.checkedInEpoch != here.epoch();
         if (noNews && !full && cursor.portion == null && !needsCheck) {
             return;
         }

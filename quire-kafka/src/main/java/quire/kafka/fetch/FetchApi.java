@@ -47,6 +47,11 @@ public final class FetchApi implements Broker.Listener {
     }
 
     @Override
+    public void moved(long partitionId) {
+        watches.forEach(each -> each.moved(partitionId));
+    }
+
+    @Override
     public void leadershipChanged(int journal) {
         watches.forEach(each -> each.leadershipChanged(journal));
     }

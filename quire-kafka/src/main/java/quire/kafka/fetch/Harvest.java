@@ -29,7 +29,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
         /** An overdue one never gets into the line for memory, since its replies have other records to send. */
         boolean isUrgent() {
             return portion.cursor.isOverdue()
-                    || location.journal().isReadUrgent(location.partitionId(), portion.readOffset);
+                    || location.journal().isReadUrgent(location.pieceId(), portion.readOffset);
         }
     }
 
@@ -98,16 +98,14 @@ final class Harvest implements IntFunction<ByteBuffer> {
                 defer(new Claim(portion, location), true);
             }
         } else {
-            defer(
-                    new Claim(portion, location),
-                    !location.journal().isFresh(location.partitionId(), portion.readOffset));
+            defer(new Claim(portion, location), !location.journal().isFresh(location.pieceId(), portion.readOffset));
         }
     }
 
     private boolean tryMemory(Portion portion, Location.Here location) {
         int room = roomFor(portion);
         ByteBuffer fresh =
-                location.journal().readFresh(location.partitionId(), portion.readOffset, Math.max(room, 1), this);
+                location.journal().readFresh(location.pieceId(), portion.readOffset, Math.max(room, 1), this);
         ByteBuf buffer = lent;
         lent = null;
         if (fresh != null && fresh.hasRemaining()) {
@@ -154,7 +152,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
             Location.Here at = backlog.location();
             int bytes = Math.clamp(roomFor(portion), 1, share);
             reservedBytes += bytes;
-            var read = at.journal().read(at.topic(), at.index(), portion.readOffset, bytes);
+            var read = at.journal().read(at.topic(), at.route(), portion.readOffset, bytes);
             readsUnderWay.add(read);
             reads.add(read.handle((batches, _) -> new DiskRead(portion, batches)));
         }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quire.kafka.net.Loop;
 import quire.kafka.net.share.Counter;
 import quire.model.PartitionMap;
+import quire.model.Route;
 import quire.model.Topic;
 
 /** The partitions that one loop's consumers follow. The engine's thread only looks one up, and takes no lock. */
@@ -22,7 +23,7 @@ final class Watches {
     /** One partition's cursors. */
     static final class Watch implements Runnable {
         final long partitionId;
-        final int journal;
+        int journal;
         private @Nullable Cursor first;
         /** Set by a cursor that has caught up, and cleared by the next commit, so that a burst posts it once. */
         private volatile boolean armed;
@@ -51,13 +52,13 @@ final class Watches {
         this.loop = loop;
     }
 
-    Watch attach(Cursor cursor, Topic topic, int index) {
-        long partitionId = topic.partitionId(index);
+    Watch attach(Cursor cursor, Route route) {
+        long partitionId = route.partitionId();
         if (cursor.watch != null && cursor.watch.partitionId == partitionId) {
-            return cursor.watch;
+            return follow(cursor.watch, route);
         }
         detach(cursor);
-        Watch watch = byPartition.getOrCreate(partitionId, _ -> new Watch(partitionId, topic.journalOf(index)));
+        Watch watch = byPartition.getOrCreate(partitionId, _ -> new Watch(partitionId, route.journal()));
         if (watch.first == null) {
             byJournal.computeIfAbsent(watch.journal, _ -> new HashSet<>()).add(watch);
         } else {
@@ -66,6 +67,15 @@ final class Watches {
         cursor.nextWatcher = watch.first;
         watch.first = cursor;
         cursor.watch = watch;
+        return follow(watch, route);
+    }
+
+    private Watch follow(Watch watch, Route route) {
+        if (watch.journal != route.journal()) {
+            byJournal.get(watch.journal).remove(watch);
+            watch.journal = route.journal();
+            byJournal.computeIfAbsent(watch.journal, _ -> new HashSet<>()).add(watch);
+        }
         return watch;
     }
 
@@ -98,6 +108,15 @@ final class Watches {
             watch.armed = false;
             loop.execute(watch);
         }
+    }
+
+    /** On the engine's thread. The loop looks the watch up, since it may be making one just now. */
+    void moved(long partitionId) {
+        loop.execute(() -> {
+            if (byPartition.get(partitionId) instanceof Watch watch) {
+                watch.run();
+            }
+        });
     }
 
     /** On the engine's thread. */

@@ -150,6 +150,8 @@ final class ProduceCall {
                     // its write, since a refusal that names no newer leader would cost it a whole retry backoff.
                     if (directory.topicIfElectedHere(write.partition) instanceof Topic topic) {
                         append(write, batch, topic);
+                    } else if (directory.topicIfMovedFromHere(write.partition) instanceof Topic topic) {
+                        append(write, batch, topic);
                     } else {
                         refuseForNow(write, batch, error);
                     }

@@ -58,14 +58,12 @@ public record EpochEndApi(Directory directory) {
                 answers.partitions().add(answer);
                 int epoch = wanted.leaderEpoch();
                 // As in Kafka, an epoch that has never been has no end, and is answered with -1.
-                if (location instanceof Location.Here here
-                        && epoch >= 0
-                        && epoch <= here.journal().epoch()) {
+                if (location instanceof Location.Here here && epoch >= 0 && epoch <= here.epoch()) {
                     PartitionLookups.Slot<EpochEnd> slot = new PartitionLookups.Slot<>(
                             here,
                             end -> answer.setLeaderEpoch(end.epoch()).setEndOffset(end.offset()),
                             answer::setErrorCode);
-                    lookups.search(slot, () -> here.journal().findEpochEnd(here.topic(), here.index(), epoch));
+                    lookups.search(slot, () -> here.journal().findEpochEnd(here.topic(), here.route(), epoch));
                 }
             }
         }

@@ -96,12 +96,12 @@ public record ListOffsetsApi(Directory directory) {
     }
 
     private static Listed endOf(Location.Here here) {
-        return Listed.untimed(here.nextOffset(), here.journal().epoch());
+        return Listed.untimed(here.nextOffset(), here.epoch());
     }
 
     /** The epoch is read first. If a trim comes between, one too low is harmless, but one too high stops commits. */
     private static Listed startOf(Location.Here here) {
-        int epoch = here.journal().startEpoch(here.partitionId());
+        int epoch = here.journal().startEpoch(here.pieceId());
         return Listed.untimed(here.startOffset(), epoch);
     }
 

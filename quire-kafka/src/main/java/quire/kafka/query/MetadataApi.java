@@ -166,7 +166,8 @@ public final class MetadataApi implements Endpoint {
         Topic topic = find(wanted);
         return topic == null
                 ? IntStream.empty()
-                : IntStream.range(0, topic.partitionCount()).map(topic::journalOf);
+                : IntStream.range(0, topic.partitionCount())
+                        .map(index -> directory.catalog().routeOf(topic, index).journal());
     }
 
     private @Nullable Topic find(MetadataRequestTopic wanted) {

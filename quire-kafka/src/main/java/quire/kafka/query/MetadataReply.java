@@ -16,24 +16,30 @@ import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.NamelessTopics;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Route;
+import quire.model.Routes;
+import quire.model.Routing;
 import quire.model.Topic;
 import quire.model.Topology;
 
 /**
  * Builds a Metadata response with one object for each journal rather than each partition. A journal's partitions
- * differ only in their index, and the encoder visits them one at a time, so they can all be the same object.
+ * differ only in their index and epoch, and the encoder visits them one at a time, so they can all be the same object.
  */
 final class MetadataReply {
     private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
     private final Topology topology;
+    private final Routes routes;
     private final NamelessTopics nameless = new NamelessTopics();
     private final MetadataResponseData response = new MetadataResponseData();
     private final Int2ObjectMap<MetadataResponsePartition> byJournal = new Int2ObjectOpenHashMap<>();
 
     /** The topics must have been read from the catalog already, so that the topology has all their journals. */
     MetadataReply(Directory directory) {
-        topology = directory.topology();
+        Routing routing = directory.broker().cluster().routing();
+        topology = routing.topology();
+        routes = routing.routes();
         List<NodeInfo> nodes = ClusterApis.advertised(topology);
         response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, nodes));
         for (NodeInfo node : nodes) {
@@ -75,7 +81,6 @@ final class MetadataReply {
         return new MetadataResponsePartition()
                 .setErrorCode((led ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE).code())
                 .setLeaderId(led ? row.leader() : JournalRow.NOBODY)
-                .setLeaderEpoch(row.epoch())
                 .setReplicaNodes(row.replicas())
                 .setIsrNodes(topology.inSyncNodes(row))
                 .setOfflineReplicas(offline);
@@ -95,12 +100,15 @@ final class MetadataReply {
 
         @Override
         public MetadataResponsePartition get(int index) {
-            MetadataResponsePartition shared = byJournal.get(topic.journalOf(index));
+            Route route = routes.of(topic, index);
+            MetadataResponsePartition shared = byJournal.get(route.journal());
             if (shared == null) {
-                shared = describe(topic.journalOf(index));
-                byJournal.put(topic.journalOf(index), shared);
+                shared = describe(route.journal());
+                byJournal.put(route.journal(), shared);
             }
-            return shared.setPartitionIndex(index);
+            return shared.setPartitionIndex(index)
+                    .setLeaderEpoch(
+                            route.clientEpoch(topology.journal(route.journal()).epoch()));
         }
 
         @Override

@@ -19,7 +19,7 @@ record TimeSearch(Location.Here partition, long timestamp, PartitionLookups look
     CompletableFuture<Listed> from(long offset) {
         return lookups.afterDebt(partition.topic())
                 .thenCompose(
-                        _ -> partition.journal().findTimestamp(partition.topic(), partition.index(), offset, timestamp))
+                        _ -> partition.journal().findTimestamp(partition.topic(), partition.route(), offset, timestamp))
                 .thenCompose(batch -> batch.isEmpty() ? completedFuture(Listed.NOTHING) : within(batch.get()));
     }
 
@@ -28,7 +28,7 @@ record TimeSearch(Location.Here partition, long timestamp, PartitionLookups look
         long end = batch.baseOffset() + batch.recordCount();
         return lookups.holdingBatch(() -> partition
                         .journal()
-                        .read(partition.topic(), partition.index(), end - 1, 1)
+                        .read(partition.topic(), partition.route(), end - 1, 1)
                         .thenCompose(read -> lookups.inBackground(
                                 partition.topic(),
                                 () -> read.stream().findFirst().flatMap(only -> scan(only.bytes())))))

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.model.Quota;
+import quire.model.Route;
 import quire.model.Tenants;
 import quire.model.Topic;
 
@@ -95,8 +96,9 @@ public final class Accounts {
         for (Topic topic : broker.cluster().catalog().topicsOf(tenant)) {
 
             for (int index = 0; index < topic.partitionCount(); index++) {
-                LedJournal journal = broker.led(topic.journalOf(index));
-                bytes += journal == null ? 0 : journal.retainedBytes(topic.partitionId(index));
+                Route route = broker.cluster().catalog().routeOf(topic, index);
+                LedJournal journal = broker.led(route.journal());
+                bytes += journal == null ? 0 : journal.retainedBytes(route.pieceId());
             }
         }
         return bytes;

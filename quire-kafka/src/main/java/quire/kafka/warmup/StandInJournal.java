@@ -13,6 +13,7 @@ import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
+import quire.model.Route;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
 
@@ -35,6 +36,11 @@ final class StandInJournal implements LedJournal {
     @Override
     public int epoch() {
         return 1;
+    }
+
+    @Override
+    public boolean serves(Route route) {
+        return true;
     }
 
     @Override
@@ -88,7 +94,7 @@ final class StandInJournal implements LedJournal {
     }
 
     @Override
-    public CompletableFuture<List<CommittedBatch>> read(Topic topic, int partition, long offset, int maxBytes) {
+    public CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes) {
         return CompletableFuture.completedFuture(List.of());
     }
 
@@ -98,18 +104,17 @@ final class StandInJournal implements LedJournal {
     }
 
     @Override
-    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
-            Topic topic, int partition, long offset, long timestamp) {
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 
     @Override
-    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, int partition, int epoch) {
-        return CompletableFuture.completedFuture(new EpochEnd(epoch, nextOffset(topic.partitionId(partition))));
+    public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, Route route, int epoch) {
+        return CompletableFuture.completedFuture(new EpochEnd(epoch, nextOffset(route.pieceId())));
     }
 
     @Override
-    public CompletableFuture<Outcome> trim(Topic topic, int partition, long startOffset) {
+    public CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset) {
         return CompletableFuture.completedFuture(Outcome.UNAVAILABLE);
     }
 }

@@ -1,0 +1,92 @@
+package quire.broker.journal;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.broker.Outcome;
+import quire.broker.admission.ProducedBatch;
+import quire.broker.replica.LeaderLog;
+import quire.broker.status.Telemetry;
+import quire.model.Catalog;
+import quire.model.Route;
+
+/**
+ * Gives each write to its partition's journal. While a partition is between two journals its writes wait here, in order,
+ * because a move is over in a few milliseconds and a client that is refused backs off for a hundred or more.
+ */
+public final class WriteDispatcher {
+    private record Held(List<ProducedBatch> writes, long sinceTick) {}
+
+    private final Catalog catalog;
+    private final IntFunction<@Nullable HostedJournal> journals;
+    private final Telemetry telemetry;
+    private final Map<Long, Held> held = new LinkedHashMap<>();
+    private long tick;
+
+    public WriteDispatcher(Catalog catalog, IntFunction<@Nullable HostedJournal> journals, Telemetry telemetry) {
+        this.catalog = catalog;
+        this.journals = journals;
+        this.telemetry = telemetry;
+    }
+
+    public void dispatch(ProducedBatch write) {
+        Route route = catalog.routes().latest(write.route());
+        if ((!held.isEmpty() && held.containsKey(route.partitionId())) || isBetweenJournals(route)) {
+            held.computeIfAbsent(route.partitionId(), _ -> new Held(new ArrayList<>(), tick))
+                    .writes()
+                    .add(write);
+        } else {
+            submit(write, route);
+        }
+    }
+
+    /** Takes back the writes that were waiting their turn in a journal which the partition has just left. */
+    void takeBack(long partitionId, List<ProducedBatch> writes) {
+        if (!writes.isEmpty()) {
+            held.computeIfAbsent(partitionId, _ -> new Held(new ArrayList<>(), tick))
+                    .writes()
+                    .addAll(0, writes);
+        }
+    }
+
+    /** The partition's move has got further. */
+    public void reconsider(long partitionId) {
+        if (held.get(partitionId) instanceof Held line) {
+            Route route = catalog.routes().latest(line.writes().getFirst().route());
+            if (!isBetweenJournals(route) || tick - line.sinceTick() > LeaderLog.STUCK_TICKS) {
+                held.remove(partitionId);
+                line.writes().forEach(write -> submit(write, route));
+            }
+        }
+    }
+
+    public void tick() {
+        tick++;
+        if (!held.isEmpty()) {
+            List.copyOf(held.keySet()).forEach(this::reconsider);
+        }
+    }
+
+    private boolean isBetweenJournals(Route route) {
+        if (!route.hasMoved()) {
+            return false;
+        }
+        if (journals.apply(route.journal()) instanceof HostedJournal target
+                && target.roles().leading() != null) {
+            return target.moves().isArriving(route.partitionId());
+        }
+        return journals.apply(route.from()) instanceof HostedJournal source
+                && source.moves().isDeparting(route.partitionId());
+    }
+
+    private void submit(ProducedBatch write, Route route) {
+        if (journals.apply(route.journal()) instanceof HostedJournal journal) {
+            journal.roles().submit(write.routedBy(route));
+        } else {
+            write.refuse(Outcome.NOT_LEADER, telemetry);
+        }
+    }
+}

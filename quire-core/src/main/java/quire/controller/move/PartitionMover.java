@@ -1,0 +1,127 @@
+package quire.controller.move;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quire.controller.commit.PendingCommit;
+import quire.model.Change;
+import quire.model.ClusterState;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Move;
+import quire.model.Network;
+import quire.model.Route;
+import quire.model.Topic;
+import quire.model.Topology;
+import quire.protocol.ControlMessage.ReadyToMove;
+import quire.protocol.MoveMessage.RequestMoves;
+
+/**
+ * Commits new routes. A wish to move a partition goes through the leader of its journal, since only that knows whether the
+ * last move has finished, and whether the partition has room for another piece. Once a route is committed there is no way
+ * back, and the two journals finish the move without the controller.
+ */
+public final class PartitionMover {
+    private static final int MAX_ROUTES_PER_COMMIT = 2000;
+
+    private record Ready(Member leader, int journal, int epoch, Move move) {}
+
+    private final ClusterState state;
+    private final Network network;
+    private final Map<Long, Ready> ready = new LinkedHashMap<>();
+    private final Set<Integer> fullNodes = new HashSet<>();
+
+    public PartitionMover(ClusterState state, Network network) {
+        this.state = state;
+        this.network = network;
+    }
+
+    /** Nothing may come of it, so whoever wants a move asks again until the route has changed. */
+    public void request(List<Move> moves) {
+        Map<Integer, List<Move>> bySource = new TreeMap<>();
+        for (Move move : moves) {
+            if (routeBefore(move) instanceof Route route) {
+                bySource.computeIfAbsent(route.journal(), _ -> new ArrayList<>())
+                        .add(move);
+            }
+        }
+        bySource.forEach((journal, leaving) -> {
+            JournalRow source = state.topology().journal(journal);
+            if (source.hasLeader()) {
+                network.send(source.leader(), new RequestMoves(journal, source.epoch(), leaving));
+            }
+        });
+    }
+
+    public void noteRoom(int node, boolean hasRoom) {
+        if (hasRoom) {
+            fullNodes.remove(node);
+        } else {
+            fullNodes.add(node);
+        }
+    }
+
+    /** A partition waits for its new journal however long that takes, so it is sent only to one with a copy to spare. */
+    public boolean canReceive(JournalRow row, Topology topology) {
+        List<Integer> inSync = topology.inSyncNodes(row);
+        return row.kind() != JournalKind.GROUPS
+                && inSync.contains(row.leader())
+                && inSync.size() >= JournalRow.COPIES
+                && inSync.stream().noneMatch(fullNodes::contains);
+    }
+
+    public void onReady(Member leader, ReadyToMove message) {
+        for (Move move : message.moves()) {
+            ready.put(move.partitionId(), new Ready(leader, message.journal(), message.epoch(), move));
+        }
+    }
+
+    public boolean hasWork() {
+        return !ready.isEmpty();
+    }
+
+    /** A commit that moves leaders is kept small, and carries no routes. */
+    public void decide(PendingCommit pending) {
+        if (ready.isEmpty() || pending.movesLeadership()) {
+            return;
+        }
+        Iterator<Ready> waiting = ready.values().iterator();
+        for (int i = 0; i < MAX_ROUTES_PER_COMMIT && waiting.hasNext(); i++) {
+            decide(waiting.next(), pending);
+            waiting.remove();
+        }
+    }
+
+    private void decide(Ready asked, PendingCommit pending) {
+        Route route = routeBefore(asked.move());
+        if (route == null
+                || route.journal() != asked.journal()
+                || !pending.hasJournal(asked.move().to())) {
+            return;
+        }
+        JournalRow source = pending.topology().journal(route.journal());
+        JournalRow target = pending.topology().journal(asked.move().to());
+        if (source.epoch() == asked.epoch()
+                && source.isLedBy(asked.leader())
+                && canReceive(target, pending.topology())) {
+            pending.add(new Change.PutRoute(route.movedTo(target, source)));
+        }
+    }
+
+    /** Null if the move is out of date, or can never be made. */
+    private @Nullable Route routeBefore(Move move) {
+        Route route = state.catalog().routeOf(move.partitionId());
+        Topic topic = state.catalog().topicOfPartition(move.partitionId());
+        boolean isMovable = topic != null && !topic.name().equals(Topic.GROUPS);
+        return isMovable && route != null && route.piece() == move.piece() && route.journal() != move.to()
+                ? route
+                : null;
+    }
+}

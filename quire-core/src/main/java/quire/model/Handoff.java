@@ -1,0 +1,41 @@
+package quire.model;
+
+import java.util.List;
+
+/**
+ * All that a sealed piece passes to its successor. It holds no messages.
+ *
+ * @param route the successor's
+ * @param history ends with the sealed piece. One journal's times mean nothing in another, so these count from now.
+ * @param highestForgottenProducer producers up to this id may have written to the partition without being listed
+ */
+public record Handoff(Route route, List<SealedPiece> history, long highestForgottenProducer, List<Producer> producers) {
+
+    /** @param batches its latest, two numbers each, as in the journal's table of producers */
+    public record Producer(long id, int epoch, List<Long> batches) {
+        void write(ByteWriter out) {
+            out.int64(id).int32(epoch).list(batches, (item, o) -> o.int64(item));
+        }
+
+        static Producer read(ByteReader in) {
+            return new Producer(in.int64(), in.int32(), in.list(ByteReader::int64));
+        }
+    }
+
+    /** Roughly the encoded size. */
+    public int sizeBytes() {
+        return 64 + 64 * history.size() + 100 * producers.size();
+    }
+
+    public void write(ByteWriter out) {
+        out.struct(route, Route::write)
+                .structs(history, SealedPiece::write)
+                .int64(highestForgottenProducer)
+                .structs(producers, Producer::write);
+    }
+
+    public static Handoff read(ByteReader in) {
+        return new Handoff(
+                in.struct(Route::read), in.structs(SealedPiece::read), in.int64(), in.structs(Producer::read));
+    }
+}

@@ -1,0 +1,82 @@
+package quire.model;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A piece's place in its partition. A partition is a run of pieces, each in one journal, of which only the last is open.
+ *
+ * @param epochShift as in the {@link Route} that led here
+ * @param sealed whether it has ended. What it hands to its successor never changes after that.
+ * @param history the earlier pieces that their journals may still hold, oldest first
+ */
+public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece> history) {
+    /** The most that a partition may have, the open one included. Only expiry removes any. */
+    public static final int MAX_PIECES = 64;
+
+    /** Shared by all the partitions that have never moved. */
+    public static final Piece FIRST = new Piece(0, 0, false, List.of());
+
+    /** Of the partition, up to this one. */
+    public int count() {
+        return history.size() + 1;
+    }
+
+    /** Null if the earlier pieces retain nothing. */
+    public @Nullable SealedPiece oldestRetained() {
+        for (int i = 0; i < history.size(); i++) {
+            if (!history.get(i).isEmpty()) {
+                return history.get(i);
+            }
+        }
+        return null;
+    }
+
+    public long bytesInHistory() {
+        long bytes = 0;
+        for (int i = 0; i < history.size(); i++) {
+            bytes += history.get(i).retainedBytes();
+        }
+        return bytes;
+    }
+
+    public Piece withSeal() {
+        return new Piece(number, epochShift, true, history);
+    }
+
+    /** Keeps what remains of one earlier piece, and nothing of those before it. The start never goes back. */
+    public Piece trimmedTo(SealedPiece remainder) {
+        return withHistory(history.stream()
+                .map(row -> row.number() < remainder.number()
+                        ? row.emptied()
+                        : row.number() == remainder.number() && row.startOffset() <= remainder.startOffset()
+                                ? remainder
+                                : row)
+                .toList());
+    }
+
+    public Piece withHistoryEmptied() {
+        return oldestRetained() == null
+                ? this
+                : withHistory(history.stream().map(SealedPiece::emptied).toList());
+    }
+
+    /** Forgets the oldest pieces, up to a number, for as long as they are empty. */
+    public Piece unlistedThrough(int lastNumber) {
+        return withHistory(history.stream()
+                .dropWhile(row -> row.isEmpty() && row.number() <= lastNumber)
+                .toList());
+    }
+
+    private Piece withHistory(List<SealedPiece> rows) {
+        return new Piece(number, epochShift, sealed, rows);
+    }
+
+    public void write(ByteWriter out) {
+        out.int32(number).int32(epochShift).bool(sealed).structs(history, SealedPiece::write);
+    }
+
+    public static Piece read(ByteReader in) {
+        return new Piece(in.int32(), in.int32(), in.bool(), in.structs(SealedPiece::read));
+    }
+}

@@ -1,0 +1,33 @@
+package quire.model;
+
+/**
+ * To storage, each piece of a partition is a partition with an id of its own. The id still tells whose piece it is, so
+ * deleting or erasing a topic needs no table of the pieces that it once had.
+ *
+ * <pre>
+ *   44 bits                7 bits   13 bits
+ * [ the topic's number   | slot   | index ]
+ * </pre>
+ *
+ * <p>The first piece has slot 0, so its id is the partition's. Later pieces take the other slots in turn. A partition has
+ * at most {@link Piece#MAX_PIECES} at a time, so a slot comes round only when its last piece has long been dropped, and
+ * then at higher offsets. A topic with more partitions than the index can count takes several numbers.
+ */
+public final class PieceIds {
+    static final int INDEX_BITS = 13;
+    static final int NUMBER_SHIFT = 20;
+
+    private static final int LATER_SLOTS = (1 << (NUMBER_SHIFT - INDEX_BITS)) - 1;
+    private static final long SLOT_MASK = (long) LATER_SLOTS << INDEX_BITS;
+
+    private PieceIds() {}
+
+    public static long of(long partitionId, int piece) {
+        long slot = piece == 0 ? 0 : 1 + Math.floorMod(piece - 1, LATER_SLOTS);
+        return partitionId | slot << INDEX_BITS;
+    }
+
+    public static long partitionOf(long pieceId) {
+        return pieceId & ~SLOT_MASK;
+    }
+}

@@ -1,0 +1,74 @@
+package quire.model;
+
+/**
+ * What a partition's open piece knows of an earlier one. The open piece decides where the partition starts, so the earlier
+ * one's journal may still hold more than this says.
+ *
+ * @param startOffset its first retained offset
+ * @param oldestMillis no retained batch is older, by the clock of the journal that holds this row
+ * @param maxTimestamp the highest timestamp that a producer gave any of its messages, retained or not
+ * @param startEpoch the leader epoch of its first retained message, unless it is empty
+ * @param lastEpoch that of the last message before its end
+ */
+public record SealedPiece(
+        int number,
+        int journal,
+        long startOffset,
+        long endOffset,
+        long retainedBytes,
+        long oldestMillis,
+        long maxTimestamp,
+        int startEpoch,
+        int lastEpoch) {
+
+    public boolean isEmpty() {
+        return startOffset == endOffset;
+    }
+
+    public SealedPiece emptied() {
+        return cutAt(endOffset, 0, oldestMillis, lastEpoch);
+    }
+
+    public SealedPiece cutAt(long offset, long bytesLeft, long oldestLeftMillis, int epochAtOffset) {
+        return new SealedPiece(
+                number,
+                journal,
+                offset,
+                endOffset,
+                bytesLeft,
+                oldestLeftMillis,
+                maxTimestamp,
+                epochAtOffset,
+                lastEpoch);
+    }
+
+    /** The same by a clock that is so far ahead. */
+    public SealedPiece withClockAhead(long millis) {
+        return cutAt(startOffset, retainedBytes, oldestMillis + millis, startEpoch);
+    }
+
+    public void write(ByteWriter out) {
+        out.int32(number)
+                .int32(journal)
+                .int64(startOffset)
+                .int64(endOffset)
+                .int64(retainedBytes)
+                .int64(oldestMillis)
+                .int64(maxTimestamp)
+                .int32(startEpoch)
+                .int32(lastEpoch);
+    }
+
+    public static SealedPiece read(ByteReader in) {
+        return new SealedPiece(
+                in.int32(),
+                in.int32(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int32(),
+                in.int32());
+    }
+}

@@ -1,0 +1,56 @@
+package quire.partition;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import quire.model.Handoff;
+import quire.model.Route;
+import quire.model.SealedPiece;
+
+/** Works out what sealed pieces pass to their successors. */
+public final class Handoffs {
+    /** Keeps a handoff smaller than the largest batch. Only the producers that wrote last can still be retrying. */
+    static final int MAX_PRODUCERS = 8192;
+
+    private Handoffs() {}
+
+    /**
+     * For those routes whose previous piece is sealed in this state. They share one pass over the table of producers.
+     *
+     * @param nowMillis the time of the state's journal
+     */
+    public static List<Handoff> of(JournalState state, List<Route> routes, long nowMillis) {
+        record Sealed(Route route, Partition piece) {}
+        List<Sealed> sealed = routes.stream()
+                .flatMap(route -> state.partition(route.previousPieceId()) instanceof Partition held
+                                && held.piece().sealed()
+                                && held.piece().number() == route.piece() - 1
+                        ? Stream.of(new Sealed(route, held))
+                        : Stream.empty())
+                .toList();
+        if (sealed.isEmpty()) {
+            return List.of();
+        }
+        Map<Long, List<Handoff.Producer>> producers = state.producers()
+                .producersOf(LongOpenHashSet.toSet(sealed.stream().mapToLong(each -> each.piece.id())));
+        return sealed.stream()
+                .map(each ->
+                        handoff(each.route, each.piece, producers.getOrDefault(each.piece.id(), List.of()), nowMillis))
+                .toList();
+    }
+
+    private static Handoff handoff(Route route, Partition sealed, List<Handoff.Producer> producers, long nowMillis) {
+        List<SealedPiece> history = Stream.concat(
+                        sealed.piece().history().stream(), Stream.of(sealed.asSealedPiece(route.from())))
+                .map(row -> row.withClockAhead(-nowMillis))
+                .toList();
+        int leftBehind = Math.max(0, producers.size() - MAX_PRODUCERS);
+        long highestForgotten = producers.stream()
+                .limit(leftBehind)
+                .mapToLong(Handoff.Producer::id)
+                .reduce(sealed.highestForgottenProducer(), Math::max);
+        return new Handoff(
+                route, history, highestForgotten, List.copyOf(producers.subList(leftBehind, producers.size())));
+    }
+}

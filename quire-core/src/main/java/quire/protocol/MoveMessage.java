@@ -1,0 +1,36 @@
+package quire.protocol;
+
+import java.util.List;
+import quire.model.Handoff;
+import quire.model.Message;
+import quire.model.Move;
+import quire.model.Route;
+
+/** To a replica of one journal, about partitions that are leaving it or coming to it. */
+public sealed interface MoveMessage extends Message {
+    int journal();
+
+    /** Writes are waiting for these. */
+    @Override
+    default Lane lane() {
+        return Lane.DATA;
+    }
+
+    /** From the controller to the leader of this epoch, who answers with {@link ControlMessage.ReadyToMove}. */
+    record RequestMoves(int journal, int epoch, List<Move> moves) implements MoveMessage {
+        @Override
+        public Lane lane() {
+            return Lane.CONTROL;
+        }
+    }
+
+    /**
+     * From the leader of the journal to which these routes lead.
+     *
+     * @param lossEpoch of the journal that is asked. A replica that differs in this may have a seal that was given up.
+     */
+    record WantHandoffs(int journal, int lossEpoch, List<Route> routes) implements MoveMessage {}
+
+    /** @param lossEpoch of the journal that answers */
+    record Handoffs(int journal, int lossEpoch, List<Handoff> handoffs) implements MoveMessage {}
+}

@@ -1,0 +1,103 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quire.broker.Outcome;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+import quire.simulator.Attempt;
+import quire.simulator.Attempt.Content;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+
+class MoveTest {
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(6).journalsPerNode(2).start();
+    private final SimulatedPartition orders = cluster.createPartition("acme.orders");
+    private final SimulatedNode oldLeader;
+    private final JournalRow elsewhere;
+
+    MoveTest() {
+        cluster.createTopic("other.wide", 100, Map.of());
+        cluster.healAndSettle();
+        oldLeader = orders.leader();
+        elsewhere = cluster.topology().journals().stream()
+                .filter(row -> row.kind() == JournalKind.QUIET && row.leader() != oldLeader.id())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
+    void offsetsGoOnThereAndBackAndTheEpochRisesByOneEachTime() {
+        int home = orders.journal();
+        int epoch = clientEpoch();
+        assertThat(orders.produce("first").awaitAcknowledged()).isZero();
+
+        orders.moveTo(elsewhere.id());
+        assertThat(orders.produce("second").awaitAcknowledged()).isEqualTo(1);
+        assertThat(clientEpoch()).isEqualTo(epoch + 1);
+
+        orders.moveTo(home);
+        assertThat(orders.produce("third").awaitAcknowledged()).isEqualTo(2);
+        assertThat(clientEpoch()).isEqualTo(epoch + 2);
+    }
+
+    @Test
+    void aPartitionThatWasNeverWrittenMovesToo() {
+        orders.moveTo(elsewhere.id());
+
+        assertThat(orders.produce("first").awaitAcknowledged()).isZero();
+    }
+
+    @Test
+    void aProducersRepeatIsRecognisedInTheNewJournal() {
+        orders.produce(Content.idempotent("paid", 7, 0)).awaitAcknowledged();
+        orders.produce(Content.idempotent("packed", 7, 1)).awaitAcknowledged();
+
+        orders.moveTo(elsewhere.id());
+
+        assertThat(orders.produce(Content.idempotent("paid", 7, 0)).awaitAcknowledged())
+                .isZero();
+        assertThat(orders.produce(Content.idempotent("lost", 7, 3)).awaitOutcome())
+                .isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
+        assertThat(orders.produce(Content.idempotent("shipped", 7, 2)).awaitAcknowledged())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void writersAreNotSentOnUntilTheNextLeaderKnows() {
+        orders.produce("paid").awaitAcknowledged();
+        var news = cluster.network().holdMetadataFor(cluster.node(elsewhere.leader()));
+        orders.requestMove(elsewhere.id());
+        cluster.runFor(ofMillis(50));
+
+        Attempt shipped = orders.produceVia(oldLeader, "shipped");
+        cluster.runFor(ofMillis(50));
+        assertThat(shipped.isAnswered()).isFalse();
+
+        news.deliver();
+        cluster.runFor(ofMillis(20));
+        assertThat(shipped.isAnswered()).isTrue();
+        assertThat(shipped.awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
+    }
+
+    @Test
+    void aCutBetweenTheTwoLeadersHoldsNothingUp() {
+        orders.produce("paid").awaitAcknowledged();
+        SimulatedNode newLeader = cluster.node(elsewhere.leader());
+        orders.requestMove(elsewhere.id());
+        cluster.runUntil(() -> orders.journal() == elsewhere.id(), ofSeconds(1));
+        cluster.network().cut(oldLeader, newLeader);
+
+        assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
+    }
+
+    private int clientEpoch() {
+        return orders.route().clientEpoch(orders.row().epoch());
+    }
+}
