@@ -2,7 +2,6 @@ package quire.cli;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -182,7 +181,17 @@ final class JournalCommand {
 
     private static Table table(List<Journal> journals) {
         var table = new Table(
-                "JOURNAL", "HEALTH", "EPOCH", "LEADER", "REPLICAS", "IN-SYNC", "PARTITIONS", "RATE", "SIZE", "NOTE");
+                "JOURNAL",
+                "HEALTH",
+                "EPOCH",
+                "LEADER",
+                "REPLICAS",
+                "IN-SYNC",
+                "PARTITIONS",
+                "KIND",
+                "RATE",
+                "SIZE",
+                "NOTE");
         for (Journal journal : journals) {
             boolean moving = journal.waitingFor().isEmpty() && journal.leaving() != null;
             table.row(
@@ -193,19 +202,11 @@ final class JournalCommand {
                     journal.replicas(),
                     journal.inSync(),
                     journal.partitions(),
-                    journal.bytesPerSecond() instanceof Long rate ? bytes(rate) + "/s" : "",
-                    journal.retainedBytes() instanceof Long size ? bytes(size) : "",
+                    Table.word(journal.kind()),
+                    journal.bytesPerSecond() instanceof Long rate ? Table.bytes(rate) + "/s" : "",
+                    journal.retainedBytes() instanceof Long size ? Table.bytes(size) : "",
                     moving ? "moving off node " + journal.leaving() : journal.waitingFor());
         }
         return table;
-    }
-
-    /** Quiet and hot journals are a million times apart, so no one unit will do. */
-    private static String bytes(long count) {
-        int power = (63 - Long.numberOfLeadingZeros(count)) / 10;
-        return power == 0
-                ? count + "B"
-                : String.format(
-                        Locale.ROOT, "%.1f%ciB", (double) count / (1L << 10 * power), "KMGTPE".charAt(power - 1));
     }
 }

@@ -29,6 +29,15 @@ final class Table {
         return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
+    /** Quiet and hot journals are a million times apart, so no one unit will do. */
+    static String bytes(long count) {
+        int power = (63 - Long.numberOfLeadingZeros(count)) / 10;
+        return power == 0
+                ? count + "B"
+                : String.format(
+                        Locale.ROOT, "%.1f%ciB", (double) count / (1L << 10 * power), "KMGTPE".charAt(power - 1));
+    }
+
     private static String cell(Object value) {
         String text = value instanceof Collection<?> items
                 ? items.stream().map(String::valueOf).collect(Collectors.joining(","))

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
             TopicCommand.ListAll.class,
             TopicCommand.Describe.class,
             TopicCommand.Alter.class,
+            TopicMoveCommand.class,
             TopicCommand.Delete.class,
             ProduceCommand.class,
             ConsumeCommand.class
@@ -85,7 +86,7 @@ final class TopicCommand {
 
     @Command(
             name = "describe",
-            description = "Show a topic's settings, and each partition's replicas and offsets.",
+            description = "Show a topic's settings, and each partition's replicas, offsets, journal and pieces.",
             footer = "%nExample:%n  quire topic describe acme.orders --json")
     static final class Describe extends AdminVerb {
         @Parameters(paramLabel = "TOPIC")
@@ -93,7 +94,7 @@ final class TopicCommand {
 
         @Override
         void run(Admin admin) throws InterruptedException {
-            TopicDetails details = TopicDetails.fetch(admin, topic);
+            TopicDetails details = TopicDetails.fetch(admin, new ClusterApi(clients.bootstrap), topic);
             output.print(details, details::forPeople);
         }
     }

@@ -8,6 +8,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
 import quire.model.Route;
+import quire.model.SealedPiece;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
 
@@ -41,6 +42,9 @@ public interface LedJournal {
     long nextOffset(long pieceId);
 
     long retainedBytes(long pieceId);
+
+    /** The partition's earlier pieces, oldest first. Only operators need to know. */
+    List<SealedPiece> history(long pieceId);
 
     /** Whether its disks are so full that not even consumer groups may write. */
     boolean isOutOfSpace();

@@ -21,6 +21,8 @@ import quire.controller.move.PartitionMover;
 import quire.controller.placement.BalancingPolicy;
 import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -283,12 +285,25 @@ final class ActiveController {
             return List.of();
         }
         AdminCommandExecutor executor = new AdminCommandExecutor(
-                state, pending, journal -> elector.acceptLoss(journal, pending), pool, topicNames);
+                state,
+                pending,
+                journal -> elector.acceptLoss(journal, pending),
+                this::moveForOperator,
+                pool,
+                topicNames);
         boolean isUrgent = pending.movesLeadership();
         List<AdminQueue.PendingReply> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
         // Requests that can only wait are looked at again at each tick.
         decisionDue = !adminRequests.isEmpty() && (isUrgent || !answers.isEmpty());
         return answers;
+    }
+
+    private AdminResult moveForOperator(AdminCommand.MovePartitions command) {
+        AdminResult verdict = mover.checkTarget(command.journal());
+        if (verdict.isOk()) {
+            mover.request(command.moves());
+        }
+        return verdict;
     }
 
     private void commit(List<Change> changes, List<AdminQueue.PendingReply> replies) {

@@ -14,6 +14,7 @@ public sealed interface AdminCommand
                 AdminCommand.SetDuty,
                 AdminCommand.AcceptLoss,
                 AdminCommand.Sync,
+                AdminCommand.MovePartitions,
                 TenantCommand {
     /**
      * The caller has validated the name and settings.
@@ -41,6 +42,9 @@ public sealed interface AdminCommand
 
     /** Lets a waiting journal go on with the longest log that can be reached, even if that loses messages. */
     record AcceptLoss(int journal) implements AdminCommand {}
+
+    /** Success says only that the journal is fit and that the moves were asked for. Repeat it until the routes change. */
+    record MovePartitions(int journal, List<Move> moves) implements AdminCommand {}
 
     /** Changes nothing. Like every command, it is answered only once the asking node has all earlier changes. */
     record Sync() implements AdminCommand {}
@@ -78,6 +82,11 @@ public sealed interface AdminCommand
                     in -> new SetDuty(in.int32(), in.constant(NodeInfo.Duty.values())))
             .add(6, AcceptLoss.class, (m, out) -> out.int32(m.journal()), in -> new AcceptLoss(in.int32()))
             .add(7, Sync.class, (_, _) -> {}, _ -> new Sync())
+            .add(
+                    8,
+                    MovePartitions.class,
+                    (m, out) -> out.int32(m.journal()).structs(m.moves(), Move::write),
+                    in -> new MovePartitions(in.int32(), in.structs(Move::read)))
             .add(
                     32,
                     TenantCommand.Create.class,

@@ -15,6 +15,7 @@ import quire.broker.Outcome;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.model.Route;
+import quire.model.SealedPiece;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
 
@@ -81,6 +82,11 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
     @Override
     public long retainedBytes(long partitionId) {
         return sizeOf(List.copyOf(broker.log(partitionId).byEndOffset.values()));
+    }
+
+    @Override
+    public List<SealedPiece> history(long pieceId) {
+        return List.of();
     }
 
     @Override

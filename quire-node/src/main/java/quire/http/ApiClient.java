@@ -5,9 +5,11 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quire.model.Address;
 import quire.model.NodeInfo;
 
@@ -49,6 +51,28 @@ public final class ApiClient {
 
     public StopCheck safeToStop(int id) throws IOException {
         return Json.read(call("GET", "api/safe-to-stop?node=" + id), StopCheck.class);
+    }
+
+    public PiecesReport pieces(String topic) throws IOException {
+        return Json.read(call("GET", "api/topic/pieces?name=" + escape(topic)), PiecesReport.class);
+    }
+
+    PiecesReport piecesServed(long topicNumber) throws IOException {
+        return Json.read(call("GET", "api/node/pieces?topic=" + topicNumber), PiecesReport.class);
+    }
+
+    /**
+     * Moves partitions to a journal, or else to one that a node leads.
+     *
+     * @param partitions empty for all
+     */
+    public MoveReport move(
+            String topic, List<Integer> partitions, @Nullable Integer journal, @Nullable Integer leader, boolean dryRun)
+            throws IOException {
+        var url = new StringBuilder("api/topic/move?name=" + escape(topic));
+        partitions.forEach(index -> url.append("&partition=").append(index));
+        url.append(journal != null ? "&journal=" + journal : "&node=" + leader).append(dryRun ? "&dry-run" : "");
+        return Json.read(call("POST", url.toString()), MoveReport.class);
     }
 
     public void setDuty(int id, NodeInfo.Duty duty) throws IOException {
@@ -94,5 +118,9 @@ public final class ApiClient {
         } finally {
             connection.disconnect();
         }
+    }
+
+    static String escape(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8);
     }
 }

@@ -3,6 +3,7 @@ package quire.http;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import quire.model.JournalKind;
 import quire.model.NodeInfo;
 
 /**
@@ -65,6 +66,7 @@ public record ClusterReport(
      */
     public record Journal(
             int id,
+            JournalKind kind,
             Health health,
             int epoch,
             @Nullable Integer leader,

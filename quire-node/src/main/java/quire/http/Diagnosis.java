@@ -72,6 +72,7 @@ final class Diagnosis {
                 .max(Comparator.comparingLong(ReplicaStatus::retainedBytes)));
         return new Journal(
                 row.id(),
+                row.kind(),
                 !waitingFor.isEmpty()
                         ? Health.UNAVAILABLE
                         : inSync.size() < JournalRow.COPIES ? Health.DEGRADED : Health.HEALTHY,

@@ -23,10 +23,10 @@ import quire.security.Logins;
 import quire.security.Tls;
 import quire.security.admission.Stranger;
 
-/** Lets anybody ask about health. On a secure node, all else takes an operator's password, except that other nodes may ask for this one's report. */
+/** Lets anybody ask about health. On a secure node, all else takes an operator's password, except that other nodes may ask for this one's reports. */
 final class Doorkeeper {
     private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/ready");
-    private static final String FOR_NODES = "/api/node";
+    private static final Set<String> FOR_NODES = Set.of("/api/node", "/api/node/pieces");
     private static final String BASIC = "Basic ";
 
     /** @param login null unless a password was given */
@@ -60,7 +60,7 @@ final class Doorkeeper {
         }
         hosts.require(headers.get(HttpHeaderNames.HOST, ""));
         Logins known = logins;
-        if (known == null || (path.equals(FOR_NODES) && isNode(channel))) {
+        if (known == null || (FOR_NODES.contains(path) && isNode(channel))) {
             onKnown.accept(channel);
             return completedFuture(new Pass(known == null ? "anonymous" : "a node", from, null));
         }

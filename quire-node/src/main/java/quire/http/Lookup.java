@@ -107,10 +107,7 @@ final class Lookup {
     }
 
     TopicReport topic(String name) {
-        Topic topic = node.syncedCatalog().topic(name);
-        if (topic == null) {
-            throw new ApiException(ApiException.NOT_FOUND, "there is no topic " + name);
-        }
+        Topic topic = node.syncedTopic(name);
         List<TopicPartition> shown = IntStream.range(0, Math.min(topic.partitionCount(), PARTITIONS_SHOWN))
                 .mapToObj(index -> new TopicPartition(name, index))
                 .toList();

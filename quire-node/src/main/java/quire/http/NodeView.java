@@ -11,6 +11,7 @@ import quire.kafka.KafkaStats;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
 import quire.model.Catalog;
+import quire.model.Topic;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.storage.StoreStats;
@@ -25,6 +26,14 @@ public interface NodeView {
             throw new ApiException(ApiException.UNAVAILABLE, "no controller answered; see `quire status`");
         }
         return broker().cluster().catalog();
+    }
+
+    default Topic syncedTopic(String name) {
+        Topic topic = syncedCatalog().topic(name);
+        if (topic == null) {
+            throw new ApiException(ApiException.NOT_FOUND, "there is no topic " + name);
+        }
+        return topic;
     }
 
     CompletableFuture<BrokerStatus> status();

@@ -24,16 +24,24 @@ record Orders(NodeView node) {
     }
 
     private static Response answer(AdminResult result) {
+        if (result.isOk()) {
+            return Response.text(Response.OK, "done");
+        }
+        ApiException refusal = refusal(result);
+        return Response.text(refusal.status(), refusal.reason());
+    }
+
+    static ApiException refusal(AdminResult result) {
         return switch (result.code()) {
-            case OK -> Response.text(Response.OK, "done");
-            case NOT_FOUND -> Response.text(ApiException.NOT_FOUND, result.message());
+            case OK -> throw new IllegalArgumentException("not a refusal");
+            case NOT_FOUND -> new ApiException(ApiException.NOT_FOUND, result.message());
             case TIMED_OUT ->
-                Response.text(
+                new ApiException(
                         ApiException.UNAVAILABLE,
                         "no controller answered, though it may yet take effect; see `quire status`");
-            case THROTTLED -> Response.text(ApiException.UNAVAILABLE, result.message());
+            case THROTTLED -> new ApiException(ApiException.UNAVAILABLE, result.message());
             case ALREADY_EXISTS, INVALID, TOO_FEW_NODES, OVER_QUOTA ->
-                Response.text(ApiException.CONFLICT, result.message());
+                new ApiException(ApiException.CONFLICT, result.message());
         };
     }
 }

@@ -3,6 +3,7 @@ package quire.http;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 record Request(String method, String path, Map<String, List<String>> parameters, byte[] body, Doorkeeper.Pass pass) {
     boolean has(String name) {
@@ -26,8 +27,22 @@ record Request(String method, String path, Map<String, List<String>> parameters,
     }
 
     int number(String name) {
+        return parse(name, text(name), Integer::parseInt);
+    }
+
+    long longNumber(String name) {
+        return parse(name, text(name), Long::parseLong);
+    }
+
+    List<Integer> numbers(String name) {
+        return parameters.getOrDefault(name, List.of()).stream()
+                .map(text -> parse(name, text, Integer::parseInt))
+                .toList();
+    }
+
+    private static <T> T parse(String name, String text, Function<String, T> parser) {
         try {
-            return Integer.parseInt(text(name));
+            return parser.apply(text);
         } catch (NumberFormatException e) {
             throw new ApiException(ApiException.BAD_REQUEST, name + " must be a whole number");
         }

@@ -40,6 +40,11 @@ final class Routes {
                 slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
             case "GET /api/topic" ->
                 slowly(() -> Response.json(new Lookup(node, request.pass()).topic(request.text("name"))));
+            case "GET /api/topic/pieces" ->
+                slowly(() -> Response.json(new PieceSurvey(node).ofCluster(node.syncedTopic(request.text("name")))));
+            case "GET /api/node/pieces" ->
+                slowly(() -> Response.json(new PieceSurvey(node).ofThisNode(request.longNumber("topic"))));
+            case "POST /api/topic/move" -> slowly(() -> Response.json(OperatorMove.serve(node, request)));
             case "GET /api/group" ->
                 slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));
             case "POST /api/duty" ->

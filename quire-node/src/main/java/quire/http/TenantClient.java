@@ -1,9 +1,8 @@
 package quire.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static quire.http.ApiClient.escape;
 
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +54,5 @@ public record TenantClient(ApiClient node) {
         limits.forEach(
                 (key, limit) -> url.append('&').append(escape(key)).append('=').append(escape(limit)));
         node.call("POST", url.toString());
-    }
-
-    private static String escape(String text) {
-        return URLEncoder.encode(text, UTF_8);
     }
 }

@@ -92,6 +92,13 @@ public final class LeaderView implements LedJournal {
     }
 
     @Override
+    public List<SealedPiece> history(long pieceId) {
+        return replica.state().partition(pieceId) instanceof Partition held
+                ? held.piece().history()
+                : List.of();
+    }
+
+    @Override
     public boolean isOutOfSpace() {
         return log.headroom() == Headroom.EXHAUSTED;
     }

@@ -2,6 +2,7 @@ package quire.controller.admin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import quire.controller.commit.PendingCommit;
 import quire.controller.placement.JournalPool;
@@ -19,6 +20,7 @@ import quire.model.TenantCommand;
 public final class AdminCommandExecutor {
     private final PendingCommit pending;
     private final IntFunction<AdminResult> acceptLoss;
+    private final Function<AdminCommand.MovePartitions, AdminResult> movePartitions;
     private final CatalogEditor catalog;
     private final TenantEditor tenants;
     private final TopicNameGuard topicNames;
@@ -34,11 +36,13 @@ public final class AdminCommandExecutor {
             ClusterState state,
             PendingCommit pending,
             IntFunction<AdminResult> acceptLoss,
+            Function<AdminCommand.MovePartitions, AdminResult> movePartitions,
             JournalPool pool,
             TopicNameGuard topicNames) {
         this.topicNames = topicNames;
         this.pending = pending;
         this.acceptLoss = acceptLoss;
+        this.movePartitions = movePartitions;
         this.catalog = new CatalogEditor(state.catalog(), pending, pool, topicNames::deleting);
         this.tenants = new TenantEditor(state.catalog().tenants(), catalog, pending);
         this.nextProducerId = state.nextProducerId();
@@ -78,6 +82,7 @@ public final class AdminCommandExecutor {
                 case AdminCommand.ReserveProducerIds(int count) -> reserveProducerIds(count);
                 case AdminCommand.SetDuty(int node, var duty) -> setDuty(node, duty);
                 case AdminCommand.AcceptLoss(int journal) -> acceptLoss.apply(journal);
+                case AdminCommand.MovePartitions move -> movePartitions.apply(move);
                 case AdminCommand.Sync _ -> AdminResult.OK;
                 case TenantCommand about -> tenants.execute(about);
             };

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quire.controller.commit.PendingCommit;
+import quire.model.AdminResult;
+import quire.model.AdminResult.Code;
 import quire.model.Change;
 import quire.model.ClusterState;
 import quire.model.JournalKind;
@@ -75,6 +77,22 @@ public final class PartitionMover {
                 && inSync.contains(row.leader())
                 && inSync.size() >= JournalRow.COPIES
                 && inSync.stream().noneMatch(fullNodes::contains);
+    }
+
+    /** Tells an operator why a journal can't receive. */
+    public AdminResult checkTarget(int journal) {
+        Topology topology = state.topology();
+        if (journal < 0 || journal >= topology.journals().size()) {
+            return AdminResult.refused(Code.NOT_FOUND, "there is no journal " + journal + "; see `quire journal list`");
+        }
+        JournalRow row = topology.journal(journal);
+        if (canReceive(row, topology)) {
+            return AdminResult.OK;
+        }
+        String reason = row.kind() == JournalKind.GROUPS
+                ? "is only for consumer groups"
+                : "needs a leader and three copies in sync, all on nodes with room, before it takes partitions";
+        return AdminResult.refused(Code.INVALID, "journal " + journal + " " + reason);
     }
 
     public void onReady(Member leader, ReadyToMove message) {

@@ -14,6 +14,7 @@ import quire.broker.Outcome;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.model.Route;
+import quire.model.SealedPiece;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
 
@@ -81,6 +82,11 @@ final class StandInJournal implements LedJournal {
     @Override
     public boolean isFresh(long partitionId, long offset) {
         return latest.containsKey(partitionId);
+    }
+
+    @Override
+    public List<SealedPiece> history(long pieceId) {
+        return List.of();
     }
 
     @Override

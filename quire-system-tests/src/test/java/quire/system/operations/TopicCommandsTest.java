@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -40,6 +41,41 @@ class TopicCommandsTest {
         Result gone = CLUSTER.quire("consume", "acme.life");
         assertThat(gone.exitCode()).isEqualTo(1);
         assertThat(gone.err()).hasLineCount(1).contains("there is no topic acme.life");
+    }
+
+    @Test
+    void aPartitionIsMovedAndItsPiecesAreShown() throws IOException {
+        CLUSTER.createTopic("acme.moved", 2);
+        CLUSTER.quireWithInput("one\ntwo\n", "produce", "acme.moved", "--partition", "1")
+                .checked();
+        JsonNode before = json("topic", "describe", "acme.moved").at("/partitions/1");
+        int from = before.get("journal").asInt();
+        String node = Integer.toString(before.get("leader").asInt() % 3 + 1);
+
+        JsonNode plan = json("topic", "move", "acme.moved", "--partition", "1", "--node", node, "--dry-run");
+        String to = plan.get("journal").asText();
+        assertThat(plan.get("leader").asText()).isEqualTo(node);
+        assertThat(CLUSTER.quire("topic", "move", "acme.moved", "--partition", "1", "--journal", to)
+                        .checked())
+                .startsWith("Moved 1 partition of acme.moved to journal " + to);
+        CLUSTER.quireWithInput("three\n", "produce", "acme.moved", "--partition", "1")
+                .checked();
+
+        JsonNode after = json("topic", "describe", "acme.moved");
+        assertThat(after.at("/partitions/0/moves").asText()).isEqualTo("0");
+        assertThat(after.at("/partitions/1/leader").asText()).isEqualTo(node);
+        assertThat(after.at("/partitions/1/pieces"))
+                .extracting(
+                        piece -> piece.get("journal") + ": " + piece.get("startOffset") + "-" + piece.get("endOffset"))
+                .containsExactly(from + ": 0-2", to + ": 2-3");
+        Result refused = CLUSTER.quire("topic", "move", "acme.moved", "--journal", "9999", "--dry-run");
+        assertThat(refused.exitCode()).isEqualTo(1);
+        assertThat(refused.err()).hasLineCount(1).contains("there is no journal 9999");
+    }
+
+    private static JsonNode json(String... arguments) throws IOException {
+        String[] all = Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new);
+        return new ObjectMapper().readTree(CLUSTER.quire(all).checked());
     }
 
     @Test
