@@ -1,12 +1,9 @@
 package quire.simulator;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import quire.broker.LedJournal;
 
 /** Random producers and consumers. All but the idempotent producers use any node that claims to lead. */
 final class Clients {
@@ -62,15 +59,16 @@ final class Clients {
             return;
         }
         SimulatedNode node = world.oneOf(claimants);
-        LedJournal led = requireNonNull(partition.ledBy(node));
-        long offset = world.random.nextLong(led.startOffset(partition.id()), led.nextOffset(partition.id()) + 1);
+        LeaderQueries leader = partition.via(node);
+        long offset = world.random.nextLong(leader.startOffset(), leader.nextOffset() + 1);
         if (dice < 60) {
             repeat(() -> partition.produceVia(node, text()));
         } else if (dice < 80) {
             partition.readVia(node, offset, (int) world.between(1, 20_000));
         } else if (dice < 99) {
             partition.latestOffsetVia(node);
-            partition.epochEndVia(node, led.epoch() - (99 - dice) % led.epoch());
+            partition.epochEndVia(node, leader.epoch() - (99 - dice) % leader.epoch());
+            partition.findTimestampVia(node, dice % 2 * offset, world.now() / World.MILLI * (dice - 79) / 19);
         } else {
             partition.trimVia(node, offset);
         }

@@ -173,6 +173,7 @@ final class Consensus {
             if (committed.apply(changes, ClusterState.Observer.NONE)) {
                 world.note(() -> "COMMIT " + Trace.describe(changes));
                 cluster.invariants.onMetadata(before, committed.topology());
+                cluster.invariants.onRoutes(before, changes);
                 afterCommit.run();
             }
         }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.model.JournalRow;
+import quire.model.Route;
 
 /** Behaves like a stock client: up to five batches in flight, and after any failure all of them again, in order. */
 final class IdempotentProducer {
@@ -115,11 +116,13 @@ final class IdempotentProducer {
 
     /** Any node's metadata may be stale, but a client never goes back to an earlier epoch. */
     private void learnLeaderFrom(SimulatedNode node) {
+        Route route = partition.routeAt(node);
         List<JournalRow> rows =
                 node.isRunning() ? node.broker().cluster().topology().journals() : List.of();
-        if (partition.journal() < rows.size() && rows.get(partition.journal()).epoch() > leaderEpoch) {
-            leaderEpoch = rows.get(partition.journal()).epoch();
-            leader = rows.get(partition.journal()).leader();
+        if (route.journal() < rows.size()
+                && route.clientEpoch(rows.get(route.journal()).epoch()) > leaderEpoch) {
+            leaderEpoch = route.clientEpoch(rows.get(route.journal()).epoch());
+            leader = rows.get(route.journal()).leader();
         }
     }
 }

@@ -37,6 +37,11 @@ final class Inspector {
                 return Optional.of("journal " + row.id() + " isn't served by three replicas in sync");
             }
         }
+        for (SimulatedPartition partition : cluster.invariants.moved()) {
+            if (partition.exists() && !partition.isServed()) {
+                return Optional.of("the move of " + partition + " is unfinished: " + partition.route());
+            }
+        }
         for (SimulatedNode node : cluster.nodes()) {
             if (!node.isRetired() && !hasHealed(node)) {
                 return Optional.of(node + " can't read all that it should hold");
@@ -130,12 +135,11 @@ final class Inspector {
     /** What retention or deletion has still to do, if nothing more is written; empty if nothing. */
     Optional<String> backlog() {
         for (SimulatedPartition partition : cluster.partitions()) {
-            for (SimulatedNode node : partition.replicas()) {
-                Replica replica = node.process() instanceof NodeProcess process
-                        ? process.store.existing(partition.journal())
-                        : null;
-                if (partition.isDeleted() && replica != null && replica.state().partition(partition.id()) != null) {
-                    return Optional.of(node + " still holds the deleted " + partition);
+            for (int journal : partition.isDeleted() ? partition.pieces.journals() : Set.<Integer>of()) {
+                for (SimulatedNode node : cluster.nodes()) {
+                    if (!node.piecesOf(partition, journal).isEmpty()) {
+                        return Optional.of(node + " still holds the deleted " + partition + " in journal " + journal);
+                    }
                 }
             }
             if (!partition.isDeleted()

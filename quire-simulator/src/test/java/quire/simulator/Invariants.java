@@ -5,19 +5,27 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import quire.broker.AppendResult;
 import quire.broker.Outcome;
+import quire.model.Change;
+import quire.model.ChangeSet;
 import quire.model.Entry;
+import quire.model.Handoff;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Payload;
+import quire.model.Route;
 import quire.model.Topology;
 import quire.partition.JournalState;
+import quire.partition.Partition;
 import quire.storage.Replica;
 
 /** What must hold after every step, whatever the faults. It sees all, and keeps its own record of each commit. */
@@ -27,6 +35,7 @@ final class Invariants {
     private final List<JournalHistory> journals = new ArrayList<>();
     private final Map<Integer, Long> diskIds = new HashMap<>();
     private final List<Attempt> attempts = new ArrayList<>();
+    private final Set<SimulatedPartition> moved = new LinkedHashSet<>();
     private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
 
     Invariants(SimulatedCluster cluster) {
@@ -41,6 +50,11 @@ final class Invariants {
     /** Lost metadata is beyond the faults that these checks allow for. */
     void forfeitAll() {
         journals.forEach(history -> history.forfeited = true);
+    }
+
+    /** The partitions that have ever moved. */
+    Set<SimulatedPartition> moved() {
+        return moved;
     }
 
     List<Attempt> attempts() {
@@ -59,6 +73,23 @@ final class Invariants {
             }
             journal(row.id()).forfeited |= row.lossEpoch() != 0;
             checkMembers(row);
+        }
+    }
+
+    /** A partition that has never moved has its journal's epoch and leader, which are checked with the row. */
+    void onRoutes(Topology before, ChangeSet commit) {
+        for (Change change : commit.changes()) {
+            if (change instanceof Change.PutRoute(Route route)) {
+                SimulatedPartition partition = cluster.partition(route.partitionId());
+                moved.add(partition);
+                partition.pieces.onRoute(route, before);
+            }
+        }
+        for (SimulatedPartition partition : moved) {
+            if (partition.keepsPromises() && !partition.isDeleted()) {
+                JournalRow row = partition.row();
+                partition.pieces.onAdvertised(partition.route().clientEpoch(row.epoch()), row.leader());
+            }
         }
     }
 
@@ -143,7 +174,13 @@ final class Invariants {
                 state.epoch(),
                 state.producers().size(),
                 state.partitions().stream()
-                        .map(p -> List.of(p.id(), p.startOffset(), p.nextOffset(), p.retainedBytes(), p.oldestMillis()))
+                        .map(p -> List.of(
+                                p.id(),
+                                p.startOffset(),
+                                p.nextOffset(),
+                                p.retainedBytes(),
+                                p.oldestMillis(),
+                                p.piece()))
                         .collect(Collectors.toSet()));
     }
 
@@ -216,25 +253,53 @@ final class Invariants {
         }
         history.add(entry);
         checkMembers(cluster.topology().journal(journal));
-        applyToPartitions(journal, entry.payload());
+        applyToPartitions(journal, replica.state(), entry);
     }
 
-    private void applyToPartitions(int journal, Payload payload) {
-        switch (payload) {
-            case Payload.Batch(long id, byte[] bytes) ->
-                cluster.partition(id).history.onBatch(attempts.get(Attempt.numberIn(bytes)), bytes);
-            case Payload.Trims(var trims) ->
-                trims.forEach(
-                        trim -> cluster.partition(trim.partitionId()).history.onTrim(trim.startOffset()));
-            case Payload.DeletePartitions(var ids) -> {
-                if (!ids.stream().allMatch(id -> cluster.partition(id).isDeleted())) {
-                    throw world.violation("journal %d deleted a partition whose topic exists", journal);
+    private void applyToPartitions(int journal, JournalState state, Entry entry) {
+        Set<Long> changed = new LinkedHashSet<>();
+        BiConsumer<Long, Consumer<PieceHistory>> change = (pieceId, how) -> {
+            SimulatedPartition partition = cluster.partition(pieceId);
+            if (partition.keepsPromises()) {
+                how.accept(partition.pieces);
+                changed.add(pieceId);
+            }
+        };
+        switch (entry.payload()) {
+            case Payload.Batch(long id, byte[] bytes) -> {
+                SimulatedPartition partition = cluster.partition(id);
+                if (partition.keepsPromises()) {
+                    partition.pieces.onBatch(journal, entry.epoch(), id, bytes);
+                    partition.history.onBatch(attempts.get(Attempt.numberIn(bytes)), bytes);
                 }
             }
+            case Payload.Trims(var trims) ->
+                trims.forEach(trim -> change.accept(trim.partitionId(), pieces -> pieces.onTrim(journal, trim)));
+            case Payload.TrimHistory(var trims) ->
+                trims.forEach(trim -> change.accept(trim.pieceId(), pieces -> pieces.onHistoryTrim(journal, trim)));
+            case Payload.TrimSealed(var trims) ->
+                trims.forEach(trim -> change.accept(trim.partitionId(), pieces -> pieces.onSealedTrim(journal, trim)));
+            case Payload.DeletePartitions(var ids) ->
+                ids.forEach(id -> change.accept(id, pieces -> pieces.onDrop(journal, id)));
             case Payload.ExpireProducers(var cutoffs) ->
-                cutoffs.forEach(cutoff ->
-                        cluster.partition(cutoff.partitionId()).history.onProducersExpired());
-            default -> {}
+                cutoffs.stream()
+                        .map(Payload.ProducerCutoff::partitionId)
+                        .forEach(id -> change.accept(id, pieces -> pieces.onProducersExpired(journal, id)));
+            case Payload.SealPieces(var ids) ->
+                ids.forEach(id -> change.accept(id, pieces -> pieces.onSeal(journal, id)));
+            case Payload.ContinuePieces(var handoffs) ->
+                handoffs.stream()
+                        .map(Handoff::route)
+                        .forEach(route -> change.accept(route.pieceId(), pieces -> pieces.onContinue(journal, route)));
+            case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
+            case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
+            case Payload.EpochStart _ -> {}
+        }
+        for (long pieceId : changed) {
+            SimulatedPartition partition = cluster.partition(pieceId);
+            if (partition.keepsPromises() && state.partition(pieceId) instanceof Partition held) {
+                partition.pieces.checkState(journal, held);
+            }
         }
     }
 

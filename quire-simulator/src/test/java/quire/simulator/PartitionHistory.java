@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import quire.broker.AppendResult;
 import quire.broker.EpochEnd;
@@ -12,6 +13,7 @@ import quire.broker.Outcome;
 import quire.model.Batches;
 import quire.model.Quota;
 import quire.model.Topic;
+import quire.storage.BatchInfo;
 
 /** All that was ever committed to one partition, against which every answer about it is checked. */
 final class PartitionHistory {
@@ -38,6 +40,15 @@ final class PartitionHistory {
 
     long nextOffset() {
         return nextOffset;
+    }
+
+    /** A batch counts in full while any of it is retained. */
+    long retainedBytes() {
+        if (startOffset == nextOffset) {
+            return 0;
+        }
+        Batch oldest = batches.floorEntry(startOffset).getValue();
+        return bytesEver - oldest.bytesAfter() + oldest.bytes().length;
     }
 
     void onBatch(Attempt attempt, byte[] bytes) {
@@ -164,6 +175,29 @@ final class PartitionHistory {
                 answer.epoch() != epoch && (answer.epoch() > epoch || answer.epoch() != epochAt(offset - 1));
         if (isEarly || isLate || namesWrongEpoch) {
             throw world.violation("%s said that epoch %d of %s has %s", node, epoch, partition, answer);
+        }
+    }
+
+    /**
+     * The batch that was found must qualify, and no retained one before it may.
+     *
+     * @param end the partition's end on that node when it was asked
+     */
+    void checkTimestamp(SimulatedNode node, long offset, long timestamp, Optional<BatchInfo> answer, long end) {
+        boolean isRight = answer.map(found -> batches.get(found.baseOffset()) instanceof Batch batch
+                        && batch.endOffset() == found.baseOffset() + found.recordCount()
+                        && batch.endOffset() > offset
+                        && Batches.maxTimestamp(batch.bytes()) >= timestamp)
+                .orElse(true);
+        long from = Math.max(offset, startOffset);
+        long to = answer.map(BatchInfo::baseOffset).orElse(end);
+        boolean hasSkipped = from < to
+                && batches.subMap(batches.floorKey(from), to).values().stream()
+                        .anyMatch(batch -> Batches.maxTimestamp(batch.bytes()) >= timestamp);
+        if (!isRight || hasSkipped) {
+            throw world.violation(
+                    "%s looked for time %d from offset %d of %s, and found %s",
+                    node, timestamp, offset, partition, answer);
         }
     }
 

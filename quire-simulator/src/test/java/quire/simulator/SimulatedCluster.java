@@ -18,9 +18,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import quire.controller.Controller;
+import quire.controller.move.PartitionMover;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.JournalRow;
+import quire.model.Move;
 import quire.model.NodeInfo;
 import quire.model.PieceIds;
 import quire.model.Topic;
@@ -179,8 +181,21 @@ public final class SimulatedCluster {
                 .toList();
     }
 
+    /** By its own id or a piece's. */
     SimulatedPartition partition(long id) {
-        return requireNonNull(partitions.get(PieceIds.partitionOf(id)));
+        long partitionId = PieceIds.partitionOf(id);
+        if (!partitions.containsKey(partitionId)) {
+            partitions();
+        }
+        return requireNonNull(partitions.get(partitionId));
+    }
+
+    /** Asks the partitions' leaders once, as the active controller does for its policy. Nothing may come of it. */
+    public void requestMoves(List<Move> moves) {
+        if (consensus.leader() != JournalRow.NOBODY && activeController().process() instanceof NodeProcess process) {
+            world.note(() -> "OPERATOR " + moves);
+            new PartitionMover(consensus.committed(), process).request(moves);
+        }
     }
 
     /** How many commits the controllers have made. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ import quire.model.Bookmark;
 import quire.model.Entry;
 import quire.model.NodeInfo;
 import quire.model.Payload;
+import quire.model.PieceIds;
+import quire.partition.Partition;
 import quire.storage.Replica;
 import quire.storage.SimulatedDisk;
 
@@ -94,7 +97,21 @@ public final class SimulatedNode {
     }
 
     public long startOffsetOf(SimulatedPartition partition) {
-        return requireNonNull(process).store.replica(partition.journal()).startOffset(partition.id());
+        return requireNonNull(process)
+                .store
+                .replica(partition.journal())
+                .startOffset(partition.route().pieceId());
+    }
+
+    /** What its replica of a journal holds of a partition, oldest first. */
+    public List<Partition> piecesOf(SimulatedPartition partition, int journal) {
+        Replica replica = process == null ? null : process.store.existing(journal);
+        return replica == null
+                ? List.of()
+                : replica.state().partitions().stream()
+                        .filter(held -> PieceIds.partitionOf(held.id()) == partition.id())
+                        .sorted(Comparator.comparingInt(held -> held.piece().number()))
+                        .toList();
     }
 
     /** Does, on a leader, what only a bug could: numbers a batch as if the partition held just one message. */

@@ -3,9 +3,9 @@ package quire.simulator;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,18 +16,21 @@ import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
-import quire.model.CommittedBatch;
 import quire.model.JournalRow;
 import quire.model.Move;
 import quire.model.NodeInfo;
 import quire.model.Route;
+import quire.model.SealedPiece;
 import quire.model.Topic;
+import quire.partition.Partition;
 import quire.protocol.MoveMessage;
+import quire.storage.BatchInfo;
 
 /** One partition as clients see it. Every answer that passes through here is checked against what was committed. */
 public final class SimulatedPartition {
     final SimulatedCluster cluster;
     final PartitionHistory history;
+    final PieceHistory pieces;
     private final World world;
     private final int index;
     private final long id;
@@ -42,6 +45,7 @@ public final class SimulatedPartition {
         this.id = topic.partitionId(index);
         this.lastKnownRoute = Route.first(id, topic.birthJournal(index));
         this.history = new PartitionHistory(world, this);
+        this.pieces = new PieceHistory(world, this, history, lastKnownRoute);
     }
 
     public Topic topic() {
@@ -54,14 +58,22 @@ public final class SimulatedPartition {
         return id;
     }
 
-    public int journal() {
-        return route().journal();
+    /** As the controller has it now, or last had it. The move that led there may not have finished. */
+    public Route route() {
+        if (cluster.consensus.committed().catalog().routeOf(id) instanceof Route now) {
+            lastKnownRoute = now;
+        }
+        return lastKnownRoute;
     }
 
-    /** As the controller has it now. */
-    public Route route() {
-        lastKnownRoute = cluster.consensus.committed().catalog().routes().latest(lastKnownRoute);
-        return lastKnownRoute;
+    /** As a node has it, rightly or not. */
+    public Route routeAt(SimulatedNode node) {
+        return node.isRunning() ? node.broker().cluster().routing().routes().of(lastKnownTopic, index) : route();
+    }
+
+    /** The one that it is routed to. */
+    public int journal() {
+        return route().journal();
     }
 
     /** Asks its leader once, as the controller would. Doesn't wait. */
@@ -72,10 +84,36 @@ public final class SimulatedPartition {
         }
     }
 
-    /** Runs the cluster until it is served in that journal. */
+    /** Runs the cluster, asking again and again, until the controller has committed the route. */
+    public void routeTo(int journal) {
+        for (int tries = 0; journal() != journal; tries++) {
+            if (tries == 50) {
+                throw world.violation("%s can't be routed to journal %d; %s", this, journal, cluster.describe());
+            }
+            requestMove(journal);
+            world.runUntil(() -> journal() == journal, World.MILLI / 10, 200 * World.MILLI);
+        }
+    }
+
+    /** Runs the cluster until it is served there. */
     public void moveTo(int journal) {
-        requestMove(journal);
-        cluster.runUntil(() -> journal() == journal && isServed(), ofSeconds(10));
+        routeTo(journal);
+        cluster.runUntil(this::isServed, ofSeconds(10));
+    }
+
+    /** Those that its leader lists, oldest first. */
+    public List<SealedPiece> earlierPieces() {
+        cluster.runUntil(this::isServed, ofSeconds(10));
+        return leader().piecesOf(this, journal()).stream()
+                .map(Partition::piece)
+                .filter(piece -> piece.number() == route().piece())
+                .flatMap(piece -> piece.history().stream())
+                .toList();
+    }
+
+    /** Not if its topic is deleted, or was lost with the metadata. */
+    boolean exists() {
+        return cluster.consensus.committed().catalog().topicOfPartition(id) != null;
     }
 
     boolean isDeleted() {
@@ -87,8 +125,14 @@ public final class SimulatedPartition {
         cluster.invariants.journal(journal()).forfeited = true;
     }
 
+    /** Not once it has had a piece in a journal whose loss was accepted. */
     boolean keepsPromises() {
-        return !cluster.invariants.journal(journal()).forfeited;
+        for (int journal : pieces.journals()) {
+            if (cluster.invariants.journal(journal).forfeited) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** As the controller has it now. */
@@ -116,16 +160,25 @@ public final class SimulatedPartition {
                 .toList();
     }
 
-    /** Whether the controller's choice of leader knows of it, and has established itself. */
+    /** Whether the controller's choice of leader knows of it, has established itself, and has the open piece. */
     public boolean isServed() {
-        return row().hasLeader() && ledBy(leader()) instanceof LedJournal led && led.epoch() == row().epoch();
+        return row().hasLeader()
+                && ledBy(leader()) instanceof LedJournal led
+                && led.epoch() == row().epoch()
+                && (isDeleted() || routeAt(leader()).equals(route()));
     }
 
     /** Null unless the node claims to lead, rightly or not. */
     public @Nullable LedJournal ledBy(SimulatedNode node) {
-        return node.isRunning() && node.broker().led(journal()) instanceof LedJournal led && led.serves(route())
+        Route route = routeAt(node);
+        return node.isRunning() && node.broker().led(route.journal()) instanceof LedJournal led && led.serves(route)
                 ? led
                 : null;
+    }
+
+    /** The node must claim to lead. */
+    LeaderQueries via(SimulatedNode node) {
+        return new LeaderQueries(this, node, routeAt(node), requireNonNull(ledBy(node)));
     }
 
     List<SimulatedNode> claimants() {
@@ -186,51 +239,19 @@ public final class SimulatedPartition {
         return attempt;
     }
 
-    /** Reads as the front end does, from a node that claims to lead. Fails if the data is damaged there. */
+    /** Reads as the front end does, from a node that claims to lead. Fails if the data is damaged, or out of reach. */
     public CompletableFuture<List<String>> readVia(SimulatedNode node, long offset, int maxBytes) {
-        LedJournal led = requireNonNull(ledBy(node));
-        boolean badDisk = node.hasBadDisk();
-        long end = led.nextOffset(route().pieceId());
-        ByteBuffer fresh = led.readFresh(route().pieceId(), offset, maxBytes, ByteBuffer::allocate);
-        CompletableFuture<List<byte[]>> read = fresh != null
-                ? CompletableFuture.completedFuture(split(fresh))
-                : led.read(lastKnownTopic, route(), offset, maxBytes)
-                        .thenApply(batches ->
-                                batches.stream().map(CommittedBatch::bytes).toList());
-        return read.whenComplete((batches, failure) -> {
-                    if (!keepsPromises()) {
-                        return;
-                    }
-                    boolean isDue =
-                            offset >= history.startOffset() && offset < end && !isDeleted() && ledBy(node) == led;
-                    if (failure == null) {
-                        history.checkRead(node, offset, batches);
-                    }
-                    if (isDue && (failure == null ? batches.isEmpty() : !badDisk && !node.hasBadDisk())) {
-                        throw world.violation("%s can't read offset %d of %s: %s", node, offset, this, failure);
-                    }
-                })
-                .thenApply(batches -> batches.stream().map(Attempt::textIn).toList());
-    }
-
-    private static List<byte[]> split(ByteBuffer buffer) {
-        List<byte[]> batches = new ArrayList<>();
-        while (buffer.hasRemaining()) {
-            batches.add(new byte[12 + buffer.getInt(buffer.position() + 8)]);
-            buffer.get(batches.getLast());
-        }
-        return batches;
+        return via(node).read(offset, maxBytes);
     }
 
     /** All that the leader retains. */
     public List<String> consumeAll() {
         cluster.runUntil(this::isServed, ofSeconds(10));
-        LedJournal led = requireNonNull(ledBy(leader()));
+        LeaderQueries leader = via(leader());
         List<String> texts = new ArrayList<>();
         // The stories write one record to a batch.
-        for (long start = led.startOffset(route().pieceId());
-                start + texts.size() < led.nextOffset(route().pieceId()); ) {
-            texts.addAll(cluster.await(readVia(leader(), start + texts.size(), 1 << 20)));
+        for (long start = leader.startOffset(); start + texts.size() < leader.nextOffset(); ) {
+            texts.addAll(cluster.await(leader.read(start + texts.size(), 1 << 20)));
         }
         return texts;
     }
@@ -244,49 +265,22 @@ public final class SimulatedPartition {
 
     /** Asks a node that claims to lead where the partition ends. Empty if it can't confirm that it does. */
     public CompletableFuture<OptionalLong> latestOffsetVia(SimulatedNode node) {
-        LedJournal led = requireNonNull(ledBy(node));
-        long startBefore = history.startOffset();
-        long nextBefore = history.nextOffset();
-        return led.confirm().thenApply(confirmed -> {
-            long start = led.startOffset(route().pieceId());
-            long next = led.nextOffset(route().pieceId());
-            boolean isStale = confirmed && (start < startBefore || next < nextBefore) && !isDeleted();
-            if (keepsPromises() && (isStale || start > history.startOffset() || next > history.nextOffset())) {
-                throw world.violation(
-                        "%s gave a stale or uncommitted answer: %s has %d..%d, not %d..%d",
-                        node, this, startBefore, nextBefore, start, next);
-            }
-            int startEpoch = start < next ? history.epochAt(start) : led.epoch();
-            if (keepsPromises() && confirmed && !isDeleted() && led.startEpoch(route().pieceId()) != startEpoch) {
-                throw world.violation(
-                        "%s said that %s starts in epoch %d, not %d",
-                        node, this, led.startEpoch(route().pieceId()), startEpoch);
-            }
-            return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
-        });
+        return via(node).latestOffset();
     }
 
-    /** Asks a node that claims to lead where an epoch up to its own ends. Fails if the index is damaged there. */
+    /** Asks a node that claims to lead where an epoch up to its own ends. May fail like a read. */
     public CompletableFuture<EpochEnd> epochEndVia(SimulatedNode node, int epoch) {
-        LedJournal led = requireNonNull(ledBy(node));
-        long end = led.nextOffset(route().pieceId());
-        return led.findEpochEnd(lastKnownTopic, route(), epoch).thenApply(answer -> {
-            if (keepsPromises() && !isDeleted() && ledBy(node) == led) {
-                history.checkEpochEnd(node, epoch, answer, end);
-            }
-            return answer;
-        });
+        return via(node).epochEnd(epoch);
+    }
+
+    /** A batch's timestamp is the simulation's time, in milliseconds, when it was sent. May fail like a read. */
+    public CompletableFuture<Optional<BatchInfo>> findTimestampVia(SimulatedNode node, long offset, long timestamp) {
+        return via(node).findTimestamp(offset, timestamp);
     }
 
     /** Deletes the messages before an offset, through a node that claims to lead. */
     public CompletableFuture<Outcome> trimVia(SimulatedNode node, long offset) {
-        history.onTrimRequest(offset);
-        return requireNonNull(ledBy(node)).trim(lastKnownTopic, route(), offset).thenApply(outcome -> {
-            if (outcome == Outcome.OK && history.startOffset() < offset && keepsPromises() && !isDeleted()) {
-                throw world.violation("%s acknowledged a trim of %s to %d that isn't committed", node, this, offset);
-            }
-            return outcome;
-        });
+        return via(node).trim(offset);
     }
 
     @Override

@@ -1,0 +1,146 @@
+package quire.simulator;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import quire.broker.EpochEnd;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.model.CommittedBatch;
+import quire.model.Route;
+import quire.storage.BatchInfo;
+
+/** Asks one node about one partition, as the front end would by that node's own route, and checks what it answers. */
+record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route route, LedJournal led) {
+    long startOffset() {
+        return led.startOffset(route.pieceId());
+    }
+
+    long nextOffset() {
+        return led.nextOffset(route.pieceId());
+    }
+
+    int epoch() {
+        return route.clientEpoch(led.epoch());
+    }
+
+    CompletableFuture<List<String>> read(long offset, int maxBytes) {
+        boolean badDisk = node.hasBadDisk();
+        long end = nextOffset();
+        ByteBuffer fresh = led.readFresh(route.pieceId(), offset, maxBytes, ByteBuffer::allocate);
+        CompletableFuture<List<byte[]>> read = fresh != null
+                ? CompletableFuture.completedFuture(split(fresh))
+                : led.read(partition.topic(), route, offset, maxBytes)
+                        .thenApply(batches ->
+                                batches.stream().map(CommittedBatch::bytes).toList());
+        return read.whenComplete((batches, failure) -> {
+                    if (!partition.keepsPromises()) {
+                        return;
+                    }
+                    if (failure == null) {
+                        history().checkRead(node, offset, batches);
+                    }
+                    // Another journal may be out of reach, but must never be taken for empty.
+                    boolean isElsewhere = offset < partition.pieces.firstOffsetOf(route.piece());
+                    boolean isRetained = offset >= history().startOffset() && offset < end && !partition.isDeleted();
+                    boolean isDue = isRetained && (isElsewhere || stillLeads());
+                    boolean mayFail = isElsewhere || badDisk || node.hasBadDisk();
+                    if (isDue && (failure == null ? batches.isEmpty() : !mayFail)) {
+                        throw world().violation("%s can't read offset %d of %s: %s", node, offset, partition, failure);
+                    }
+                })
+                .thenApply(batches -> batches.stream().map(Attempt::textIn).toList());
+    }
+
+    private static List<byte[]> split(ByteBuffer buffer) {
+        List<byte[]> batches = new ArrayList<>();
+        while (buffer.hasRemaining()) {
+            batches.add(new byte[12 + buffer.getInt(buffer.position() + 8)]);
+            buffer.get(batches.getLast());
+        }
+        return batches;
+    }
+
+    CompletableFuture<OptionalLong> latestOffset() {
+        long startBefore = history().startOffset();
+        long nextBefore = history().nextOffset();
+        return led.confirm().thenApply(leads -> {
+            boolean confirmed =
+                    leads && led.serves(route) && partition.routeAt(node).equals(route);
+            long start = startOffset();
+            long next = nextOffset();
+            if (!partition.keepsPromises()) {
+                return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
+            }
+            boolean isStale = confirmed && (start < startBefore || next < nextBefore) && !partition.isDeleted();
+            boolean isAhead =
+                    start > history().startOffset() || next > history().nextOffset();
+            if (isStale || isAhead) {
+                throw world().violation(
+                                "%s gave a stale or uncommitted answer: %s has %d..%d, not %d..%d",
+                                node, partition, startBefore, nextBefore, start, next);
+            }
+            int startEpoch = start < next ? history().epochAt(start) : epoch();
+            int said = led.startEpoch(route.pieceId());
+            if (confirmed && !partition.isDeleted() && said != startEpoch) {
+                throw world().violation(
+                                "%s said that %s starts in epoch %d, not %d", node, partition, said, startEpoch);
+            }
+            return confirmed ? OptionalLong.of(next) : OptionalLong.empty();
+        });
+    }
+
+    CompletableFuture<EpochEnd> epochEnd(int epoch) {
+        long end = nextOffset();
+        return led.findEpochEnd(partition.topic(), route, epoch).thenApply(answer -> {
+            if (isAnswerable()) {
+                history().checkEpochEnd(node, epoch, answer, end);
+            }
+            return answer;
+        });
+    }
+
+    CompletableFuture<Optional<BatchInfo>> findTimestamp(long offset, long timestamp) {
+        long end = nextOffset();
+        return led.findTimestamp(partition.topic(), route, offset, timestamp).thenApply(answer -> {
+            if (isAnswerable()) {
+                history().checkTimestamp(node, offset, timestamp, answer, end);
+            }
+            return answer;
+        });
+    }
+
+    CompletableFuture<Outcome> trim(long offset) {
+        history().onTrimRequest(offset);
+        return led.trim(partition.topic(), route, offset).thenApply(outcome -> {
+            if (outcome == Outcome.OK
+                    && history().startOffset() < offset
+                    && partition.keepsPromises()
+                    && !partition.isDeleted()) {
+                throw world().violation(
+                                "%s acknowledged a trim of %s to %d that isn't committed", node, partition, offset);
+            }
+            return outcome;
+        });
+    }
+
+    private boolean isAnswerable() {
+        return partition.keepsPromises() && !partition.isDeleted() && stillLeads();
+    }
+
+    /** The journal, whether or not the partition has left it since. */
+    private boolean stillLeads() {
+        return node.isRunning() && node.broker().led(route.journal()) == led;
+    }
+
+    private PartitionHistory history() {
+        return partition.history;
+    }
+
+    private World world() {
+        return partition.cluster.world;
+    }
+}

@@ -1,0 +1,232 @@
+package quire.simulator;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
+import quire.model.JournalRow;
+import quire.model.Payload;
+import quire.model.Piece;
+import quire.model.Route;
+import quire.model.SealedPiece;
+import quire.model.Topology;
+import quire.partition.Partition;
+
+/**
+ * Every route that one partition has had, and what each piece's journal has committed about it. No node sees more than one
+ * side of a move, so only here can the steps be checked against each other.
+ */
+final class PieceHistory {
+    enum Stage {
+        /** Its route is committed, and nothing else. */
+        AWAITED,
+        OPEN,
+        SEALED,
+        DROPPED
+    }
+
+    private static final class Span {
+        final Route route;
+        Stage stage = Stage.AWAITED;
+        long firstOffset;
+        long endOffset;
+
+        Span(Route route) {
+            this.route = route;
+        }
+    }
+
+    private final World world;
+    private final SimulatedPartition partition;
+    private final PartitionHistory history;
+    private final List<Span> spans = new ArrayList<>();
+    private final Set<Integer> journals = new TreeSet<>();
+
+    /** The last that has been opened. */
+    private Span newest;
+
+    private int clientEpoch;
+    private int leader = JournalRow.NOBODY;
+
+    PieceHistory(World world, SimulatedPartition partition, PartitionHistory history, Route first) {
+        this.world = world;
+        this.partition = partition;
+        this.history = history;
+        this.newest = new Span(first);
+        newest.stage = Stage.OPEN;
+        spans.add(newest);
+        journals.add(first.journal());
+    }
+
+    /** All that it has ever been routed to. */
+    Set<Integer> journals() {
+        return journals;
+    }
+
+    Stage stageOf(int piece) {
+        return spans.get(piece).stage;
+    }
+
+    long firstOffsetOf(int piece) {
+        return spans.get(piece).firstOffset;
+    }
+
+    /** Those that their journals still hold, or are about to. */
+    long count() {
+        return spans.stream().filter(span -> span.stage != Stage.DROPPED).count();
+    }
+
+    /** @param before the journals as they were before this commit */
+    void onRoute(Route route, Topology before) {
+        journals.add(route.journal());
+        if (!partition.keepsPromises()) {
+            return;
+        }
+        Span last = spans.getLast();
+        if (route.piece() != spans.size() || route.from() != last.route.journal() || last.stage != Stage.OPEN) {
+            throw world.violation("%s got %s while piece %d was %s", partition, route, last.route.piece(), last.stage);
+        }
+        spans.add(new Span(route));
+        if (count() > Piece.MAX_PIECES) {
+            throw world.violation("%s has %d pieces", partition, count());
+        }
+        clientEpoch = last.route.clientEpoch(before.journal(route.from()).epoch()) + 1;
+        leader = JournalRow.NOBODY;
+    }
+
+    /** What the metadata tells clients after a commit. They ignore an epoch that is lower than one they have heard. */
+    void onAdvertised(int epoch, int node) {
+        if (epoch < clientEpoch || (epoch == clientEpoch && leader != JournalRow.NOBODY && node != leader)) {
+            throw world.violation(
+                    "clients' epoch of %s went back, or changed leader: node %d in %d, where %d was the least",
+                    partition, node, epoch, clientEpoch);
+        }
+        clientEpoch = epoch;
+        leader = node;
+    }
+
+    void onBatch(int journal, int journalEpoch, long pieceId, byte[] batch) {
+        if (!isOpen(journal, pieceId)) {
+            throw world.violation("journal %d added to a piece of %s that isn't the open one", journal, partition);
+        }
+        int epoch = Batches.leaderEpoch(batch);
+        if (epoch != newest.route.clientEpoch(journalEpoch) || epoch < history.epochAt(history.nextOffset() - 1)) {
+            throw world.violation("offset %d of %s has the wrong epoch, %d", history.nextOffset(), partition, epoch);
+        }
+    }
+
+    void onSeal(int journal, long pieceId) {
+        if (isOpen(journal, pieceId)) {
+            if (newest == spans.getLast() && !partition.isDeleted()) {
+                throw world.violation("journal %d sealed %s, which has nowhere to go", journal, partition);
+            }
+            newest.stage = Stage.SEALED;
+            newest.endOffset = history.nextOffset();
+        }
+    }
+
+    void onContinue(int journal, Route route) {
+        Span next = spans.getLast();
+        if (!route.equals(next.route) || route.journal() != journal || next.stage != Stage.AWAITED) {
+            throw world.violation("journal %d continued %s twice, or out of turn: %s", journal, partition, route);
+        }
+        if (newest.stage == Stage.OPEN) {
+            throw world.violation("%s has two open pieces", partition);
+        }
+        next.stage = Stage.OPEN;
+        next.firstOffset = history.nextOffset();
+        newest = next;
+    }
+
+    /** Only the open piece moves the start. Up to its own first offset, that takes {@link #onHistoryTrim}. */
+    void onTrim(int journal, Payload.Trim trim) {
+        if (isOpen(journal, trim.partitionId()) && trim.startOffset() > newest.firstOffset) {
+            history.onTrim(trim.startOffset());
+        }
+    }
+
+    void onHistoryTrim(int journal, Payload.HistoryTrim trim) {
+        if (isOpen(journal, trim.pieceId())) {
+            history.onTrim(trim.remainder().startOffset());
+        }
+    }
+
+    void onSealedTrim(int journal, Payload.Trim trim) {
+        if (held(journal, trim.partitionId()) instanceof Span span
+                && span.stage == Stage.SEALED
+                && trim.startOffset() > Math.max(span.firstOffset, history.startOffset())
+                && !partition.isDeleted()) {
+            throw world.violation(
+                    "journal %d freed %s up to %d, but it starts at %d",
+                    journal, partition, trim.startOffset(), history.startOffset());
+        }
+    }
+
+    void onDrop(int journal, long pieceId) {
+        Span span = held(journal, pieceId);
+        if (span == null) {
+            return;
+        }
+        if (!partition.isDeleted()
+                && (span == newest || span.endOffset > Math.max(span.firstOffset, history.startOffset()))) {
+            throw world.violation(
+                    "journal %d dropped piece %d of %s, which is still needed", journal, span.route.piece(), partition);
+        }
+        span.stage = Stage.DROPPED;
+    }
+
+    /** What an old piece forgets after it has been continued must make no difference. */
+    void onProducersExpired(int journal, long pieceId) {
+        if (isNewest(journal, pieceId)) {
+            history.onProducersExpired();
+        }
+    }
+
+    /** The newest piece speaks for the whole partition, and is all that remembers the older ones. */
+    void checkState(int journal, Partition held) {
+        if (!isNewest(journal, held.id()) || partition.isDeleted()) {
+            return;
+        }
+        List<Long> actual = List.of(held.firstRetainedOffset(), held.nextOffset(), held.retainedBytesWithHistory());
+        List<Long> expected = List.of(history.startOffset(), history.nextOffset(), history.retainedBytes());
+        if (!actual.equals(expected)) {
+            throw world.violation(
+                    "journal %d has the start, end and size of %s as %s, not %s", journal, partition, actual, expected);
+        }
+        List<SealedPiece> rows = held.piece().history();
+        int firstListed = newest.route.piece() - rows.size();
+        for (int number = 0; number < newest.route.piece(); number++) {
+            Span span = spans.get(number);
+            if (number < firstListed ? span.stage != Stage.DROPPED : !describes(rows.get(number - firstListed), span)) {
+                throw world.violation("%s has lost track of its piece %d: %s", partition, number, rows);
+            }
+        }
+    }
+
+    private boolean describes(SealedPiece row, Span span) {
+        return row.number() == span.route.piece()
+                && row.journal() == span.route.journal()
+                && row.endOffset() == span.endOffset
+                && row.startOffset() == Math.clamp(history.startOffset(), span.firstOffset, span.endOffset);
+    }
+
+    private boolean isOpen(int journal, long pieceId) {
+        return newest.stage == Stage.OPEN && isNewest(journal, pieceId);
+    }
+
+    private boolean isNewest(int journal, long pieceId) {
+        return newest.route.journal() == journal && newest.route.pieceId() == pieceId;
+    }
+
+    /** Ids come round, so it is the latest with this one. */
+    private @Nullable Span held(int journal, long pieceId) {
+        for (Span span : spans.reversed()) {
+            if (span.route.journal() == journal && span.route.pieceId() == pieceId && span.stage != Stage.AWAITED) {
+                return span.stage == Stage.DROPPED ? null : span;
+            }
+        }
+        return null;
+    }
+}
