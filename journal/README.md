@@ -119,3 +119,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [two-bad-disks](two-bad-disks.md): making loss loud, scrubbing the controller, and a hole in the only copy
 - [damage-under-uncommitted-entries](damage-under-uncommitted-entries.md): a damaged segment was never mended
 - [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
+- [sealing-and-continuing](sealing-and-continuing.md): pieces' ids, publishing routes, and what a seal freezes

@@ -1,0 +1,103 @@
+package quire.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.model.Batches;
+import quire.model.Entry;
+import quire.model.Handoff;
+import quire.model.Payload;
+import quire.model.Route;
+import quire.model.SealedPiece;
+
+class HandoffsTest {
+    private static final long ORDERS = 1 << 20;
+    private static final Route MOVED = new Route(ORDERS, 1, 8, 7, 5, 7);
+
+    private final JournalState source = new JournalState();
+    private final JournalState target = new JournalState();
+
+    @Test
+    void thereIsNoneUntilThePieceIsSealed() {
+        write(1);
+
+        assertThat(Handoffs.of(source, List.of(MOVED), 0)).isEmpty();
+    }
+
+    @Test
+    void aTrimThatCommitsAfterTheSealChangesNothing() {
+        write(1);
+        write(1);
+        Handoff first = sealAndHandOff(0);
+
+        apply(source, 0, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 1, Batches.HEADER_BYTES, 0, 0))));
+
+        assertThat(Handoffs.of(source, List.of(MOVED), 0)).containsExactly(first);
+        assertThat(source.startOffset(ORDERS)).isZero();
+    }
+
+    @Test
+    void messagesKeepTheirAgeOnAnotherJournalsClock() {
+        write(1);
+
+        apply(target, 900_000, new Payload.ContinuePieces(List.of(sealAndHandOff(40_000))));
+
+        assertThat(history(target)).singleElement().returns(860_000L, SealedPiece::oldestMillis);
+    }
+
+    @Test
+    void checkpointsKeepSealsAndHistoryAndProducers() {
+        JournalState restored = JournalState.decode(target.encode());
+        write(1);
+        apply(target, 0, new Payload.ContinuePieces(List.of(sealAndHandOff(0))));
+
+        restored.applyChanges(ByteBuffer.wrap(target.takeChanges()));
+
+        assertThat(JournalState.decode(source.encode()).isOpen(Route.first(ORDERS, 7))).isFalse();
+        assertThat(restored.isOpen(MOVED)).isTrue();
+        assertThat(history(restored)).isEqualTo(history(target));
+        assertThat(judge(restored, 1, 0)).isEqualTo(new Sequencer.Repeat(0));
+    }
+
+    @Test
+    void producersBeyondTheLimitAreTheSilentOnesAndMayGoOnFromAnywhere() {
+        for (int producer = 0; producer <= Handoffs.MAX_PRODUCERS; producer++) {
+            write(producer);
+        }
+
+        apply(target, 0, new Payload.ContinuePieces(List.of(sealAndHandOff(0))));
+
+        assertThat(target.producers().size()).isEqualTo(Handoffs.MAX_PRODUCERS);
+        assertThat(judge(target, 0, 1)).isEqualTo(new Sequencer.Fresh(Handoffs.MAX_PRODUCERS + 1));
+        assertThat(judge(target, 1, 0)).isEqualTo(new Sequencer.Repeat(1));
+    }
+
+    private static List<SealedPiece> history(JournalState state) {
+        return state.partitions().iterator().next().piece().history();
+    }
+
+    private static Sequencer.Verdict judge(JournalState state, long producer, int sequence) {
+        return new Sequencer(state, new TurnedAway(() -> 0)).judge(MOVED.pieceId(), batch(producer, sequence), 0);
+    }
+
+    private Handoff sealAndHandOff(long nowMillis) {
+        apply(source, 0, new Payload.SealPieces(List.of(ORDERS)));
+        return Handoffs.of(source, List.of(MOVED), nowMillis).getFirst();
+    }
+
+    private void write(long producer) {
+        byte[] bytes = batch(producer, 0);
+        Batches.stamp(bytes, source.nextOffset(ORDERS), 1);
+        apply(source, 0, new Payload.Batch(ORDERS, bytes));
+    }
+
+    private static void apply(JournalState state, long timeMillis, Payload payload) {
+        state.apply(new Entry(state.position(), 1, timeMillis, payload));
+    }
+
+    private static byte[] batch(long producer, int sequence) {
+        return ByteBuffer.allocate(Batches.HEADER_BYTES).putLong(43, producer).putInt(53, sequence).array();
+    }
+}
