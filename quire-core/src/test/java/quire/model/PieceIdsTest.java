@@ -15,7 +15,8 @@ class PieceIdsTest {
         long partitionId = topic(1).partitionId(0);
 
         for (int first : List.of(0, 1, 100, 100_000)) {
-            assertThat(IntStream.rangeClosed(first, first + Piece.MAX_PIECES).mapToObj(n -> PieceIds.of(partitionId, n)))
+            assertThat(IntStream.rangeClosed(first, first + Piece.MAX_PIECES)
+                            .mapToObj(n -> PieceIds.of(partitionId, n)))
                     .doesNotHaveDuplicates()
                     .allMatch(id -> PieceIds.partitionOf(id) == partitionId);
         }
@@ -43,7 +44,8 @@ class PieceIdsTest {
                     && topic.equals(state.catalog().topicOfPartition(pieceId))
                     && Topic.numberOf(pieceId) < state.catalog().nextTopicNumber();
         });
-        assertThat(IntStream.range(0, 20_000)).allMatch(index -> topic.partitionId(index) == created.partitionId(index));
+        assertThat(IntStream.range(0, 20_000))
+                .allMatch(index -> topic.partitionId(index) == created.partitionId(index));
     }
 
     @Test

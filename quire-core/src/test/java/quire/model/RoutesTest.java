@@ -31,7 +31,9 @@ class RoutesTest {
         commit(List.of(new Change.RemoveTopic(wide.number())));
 
         assertThat(countsIn(state, 0, 7, 8)).containsExactly(0, 0, 2);
-        assertThat(state.routing().routes().all()).hasSameElementsAs(state.catalog().routesInto(8)).hasSize(2);
+        assertThat(state.routing().routes().all())
+                .hasSameElementsAs(state.catalog().routesInto(8))
+                .hasSize(2);
     }
 
     @Test
@@ -68,7 +70,9 @@ class RoutesTest {
         ClusterState restarted = new ClusterState();
         restarted.advanceTo(state.outline(), saved.rowsWith(difference).orElseThrow(), ClusterState.Observer.NONE);
 
-        assertThat(difference.shelves()).filteredOn(shelf -> shelf.length > 0).singleElement()
+        assertThat(difference.shelves())
+                .filteredOn(shelf -> shelf.length > 0)
+                .singleElement()
                 .matches(shelf -> shelf.length < 100);
         assertThat(countsIn(restarted, 0, 7)).containsExactly(8000, 2);
     }
@@ -88,6 +92,7 @@ class RoutesTest {
     }
 
     private void commit(List<Change> changes) {
-        assertThat(state.apply(new ChangeSet(state.version() + 1, changes), ClusterState.Observer.NONE)).isTrue();
+        assertThat(state.apply(new ChangeSet(state.version() + 1, changes), ClusterState.Observer.NONE))
+                .isTrue();
     }
 }

@@ -55,7 +55,8 @@ class HandoffsTest {
 
         restored.applyChanges(ByteBuffer.wrap(target.takeChanges()));
 
-        assertThat(JournalState.decode(source.encode()).isOpen(Route.first(ORDERS, 7))).isFalse();
+        assertThat(JournalState.decode(source.encode()).isOpen(Route.first(ORDERS, 7)))
+                .isFalse();
         assertThat(restored.isOpen(MOVED)).isTrue();
         assertThat(history(restored)).isEqualTo(history(target));
         assertThat(judge(restored, 1, 0)).isEqualTo(new Sequencer.Repeat(0));
@@ -98,6 +99,9 @@ class HandoffsTest {
     }
 
     private static byte[] batch(long producer, int sequence) {
-        return ByteBuffer.allocate(Batches.HEADER_BYTES).putLong(43, producer).putInt(53, sequence).array();
+        return ByteBuffer.allocate(Batches.HEADER_BYTES)
+                .putLong(43, producer)
+                .putInt(53, sequence)
+                .array();
     }
 }

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
 import quire.broker.BrokerStatus.Counters;
 import quire.broker.BrokerStatus.ReplicaStatus;
@@ -31,18 +30,19 @@ final class Metrics {
 
     private Metrics() {}
 
-    static Response scrape(
-            NodeReport report, KafkaStats clients, GroupStats groups, ClusterState cluster, @Nullable Tls tls) {
+    static Response scrape(NodeReport report, NodeView node) {
+        ClusterState cluster = node.broker().cluster();
         var metrics = new Metrics();
         metrics.node(report);
-        metrics.clients(clients);
-        metrics.groups(groups);
+        metrics.clients(node.clients());
+        metrics.groups(node.groups());
         metrics.traffic(report.engine());
         metrics.replication(report.engine().counters());
+        metrics.out.counter("quire.peer.sent.bytes", node.peerSentBytes(), "Sent to other nodes, mostly to replicate.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());
         metrics.cluster(cluster);
-        if (tls != null) {
+        if (node.tls() instanceof Tls tls) {
             metrics.security(tls.folder());
         }
         metrics.process();

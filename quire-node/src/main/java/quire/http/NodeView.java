@@ -51,6 +51,9 @@ public interface NodeView {
 
     KafkaStats clients();
 
+    /** What it has sent to other nodes since it started. */
+    long peerSentBytes();
+
     GroupStats groups();
 
     /** By node id. They are all that a node knows of its cluster until one of them has answered. */

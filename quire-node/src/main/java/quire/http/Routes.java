@@ -30,9 +30,7 @@ final class Routes {
         return switch (request.method() + " " + request.path()) {
             case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
-            case "GET /metrics" ->
-                slowly(() -> Metrics.scrape(
-                        report(), node.clients(), node.groups(), node.broker().cluster(), node.tls()));
+            case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));

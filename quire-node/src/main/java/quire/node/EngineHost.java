@@ -191,6 +191,10 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         return store.clusterId();
     }
 
+    long peerSentBytes() {
+        return links.sentBytes();
+    }
+
     @Override
     public void send(int node, Message message) {
         links.send(node, message);

@@ -165,6 +165,11 @@ public final class Node implements NodeView {
     }
 
     @Override
+    public long peerSentBytes() {
+        return host.peerSentBytes();
+    }
+
+    @Override
     public KafkaStats clients() {
         return kafka.stats();
     }

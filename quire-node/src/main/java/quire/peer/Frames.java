@@ -2,6 +2,7 @@ package quire.peer;
 
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,19 @@ final class Frames {
     private final CRC32C checksum = new CRC32C();
     private ByteWriter scratch = new ByteWriter();
 
+    private final LongAdder writtenBytes = new LongAdder();
+
+    /** Any thread may call it. */
+    long writtenBytes() {
+        return writtenBytes.sum();
+    }
+
     void write(Consumer<ByteWriter> body, ByteBuf out) {
         scratch.clear();
         body.accept(scratch);
         out.ensureWritable(HEADER_BYTES + scratch.size());
         out.writeInt(scratch.size()).writeInt(checksumOf(scratch.view())).writeBytes(scratch.view());
+        writtenBytes.add(HEADER_BYTES + scratch.size());
         if (scratch.size() > KEPT_SCRATCH_BYTES) {
             scratch = new ByteWriter();
         }

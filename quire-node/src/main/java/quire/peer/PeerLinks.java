@@ -203,6 +203,11 @@ public final class PeerLinks implements Network {
         return receiver;
     }
 
+    /** To other nodes, since this one started. Any thread may call it. */
+    public long sentBytes() {
+        return frames.writtenBytes();
+    }
+
     Frames frames() {
         return frames;
     }
