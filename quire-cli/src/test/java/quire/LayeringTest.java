@@ -88,7 +88,7 @@ class LayeringTest {
         brokerPartMayUseOnly("capacity");
         brokerPartMayUseOnly("scheduling");
         brokerPartMayUseOnly("status", "replica");
-        brokerPartMayUseOnly("retention", "replica");
+        brokerPartMayUseOnly("retention", "replica", "scheduling");
         brokerPartMayUseOnly("move", "replica");
         brokerPartMayUseOnly("link", "status");
         brokerPartMayUseOnly("metadata", "link", "scheduling", "status");

@@ -21,17 +21,26 @@ public sealed interface Payload {
     /** Opens a new piece for each handoff. */
     record ContinuePieces(List<Handoff> handoffs) implements Payload {}
 
-    /** Moves partitions' starts forward within their earlier pieces. Those pieces' journals are told afterwards. */
+    /** Moves partitions' starts forward within their earlier pieces. Those pieces' journals are told afterwards, and another such entry notes that they have confirmed it. */
     record TrimHistory(List<HistoryTrim> trims) implements Payload {}
 
-    /** @param pieceId the open piece's */
-    record HistoryTrim(long pieceId, SealedPiece remainder) {
+    /**
+     * @param pieceId the open piece's
+     * @param bytesJudged all the bytes that the open piece had ever held when the size limit was applied
+     */
+    record HistoryTrim(long pieceId, SealedPiece remainder, long bytesJudged) {
+        public static final long UNJUDGED = -1;
+
+        public HistoryTrim(long pieceId, SealedPiece remainder) {
+            this(pieceId, remainder, UNJUDGED);
+        }
+
         void write(ByteWriter out) {
-            out.int64(pieceId).struct(remainder, SealedPiece::write);
+            out.int64(pieceId).struct(remainder, SealedPiece::write).int64(bytesJudged);
         }
 
         static HistoryTrim read(ByteReader in) {
-            return new HistoryTrim(in.int64(), in.struct(SealedPiece::read));
+            return new HistoryTrim(in.int64(), in.struct(SealedPiece::read), in.int64());
         }
     }
 
@@ -42,9 +51,9 @@ public sealed interface Payload {
     record UnlistPieces(List<Unlisting> unlistings) implements Payload {}
 
     /** @param pieceId the open piece's */
-    record Unlisting(long pieceId, int lastNumber) {
+    record Unlisting(long pieceId, int number) {
         void write(ByteWriter out) {
-            out.int64(pieceId).int32(lastNumber);
+            out.int64(pieceId).int32(number);
         }
 
         static Unlisting read(ByteReader in) {
@@ -110,7 +119,7 @@ public sealed interface Payload {
                         continued.handoffs().stream()
                                 .mapToInt(Handoff::sizeBytes)
                                 .sum();
-                    case TrimHistory trims -> 72 * trims.trims().size();
+                    case TrimHistory trims -> 88 * trims.trims().size();
                     case TrimSealed trims -> 48 * trims.trims().size();
                     case UnlistPieces unlisted -> 16 * unlisted.unlistings().size();
                 };

@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochShift as in the {@link Route} that led here
  * @param sealed whether it has ended. What it hands to its successor never changes after that.
- * @param history the earlier pieces that their journals may still hold, oldest first
+ * @param history the earlier pieces that their journals may still hold, oldest first. Their offsets have no gaps, but their
+ *     numbers may, since empty ones are dropped.
  */
 public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece> history) {
-    /** The most that a partition may have, the open one included. Only expiry removes any. */
+    /** The most that a partition may have, the open one included. Only those that are empty are removed. */
     public static final int MAX_PIECES = 64;
 
     /** Shared by all the partitions that have never moved. */
@@ -20,6 +21,12 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
     /** Of the partition, up to this one. */
     public int count() {
         return history.size() + 1;
+    }
+
+    /** Whether the partition has room for another piece, whose id no listed one has. */
+    public boolean canMoveOn() {
+        long nextId = PieceIds.of(0, number + 1);
+        return count() < MAX_PIECES && history.stream().noneMatch(row -> PieceIds.of(0, row.number()) == nextId);
     }
 
     /** Null if the earlier pieces retain nothing. */
@@ -38,6 +45,25 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
             bytes += history.get(i).retainedBytes();
         }
         return bytes;
+    }
+
+    /** In the history after one of its pieces. */
+    public long bytesAfter(int pieceNumber) {
+        return history.stream().filter(row -> row.number() > pieceNumber).mapToLong(SealedPiece::retainedBytes).sum();
+    }
+
+    /**
+     * The earlier pieces whose journals have bytes to free, or an empty piece to drop. The last one stays for as long as any
+     * holds messages, since it has the only other copy of this list.
+     */
+    public List<SealedPiece> unfreed() {
+        if (history.isEmpty()) {
+            return List.of();
+        }
+        boolean keepsLast = oldestRetained() != null;
+        return history.stream()
+                .filter(row -> row.isEmpty() ? !(keepsLast && row.number() == number - 1) : row.heldFrom() < row.startOffset())
+                .toList();
     }
 
     public Piece withSeal() {
@@ -61,11 +87,9 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
                 : withHistory(history.stream().map(SealedPiece::emptied).toList());
     }
 
-    /** Forgets the oldest pieces, up to a number, for as long as they are empty. */
-    public Piece unlistedThrough(int lastNumber) {
-        return withHistory(history.stream()
-                .dropWhile(row -> row.isEmpty() && row.number() <= lastNumber)
-                .toList());
+    /** Forgets an earlier piece, if it is empty. */
+    public Piece unlisted(int pieceNumber) {
+        return withHistory(history.stream().filter(row -> row.number() != pieceNumber || !row.isEmpty()).toList());
     }
 
     private Piece withHistory(List<SealedPiece> rows) {

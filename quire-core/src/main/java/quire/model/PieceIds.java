@@ -9,9 +9,8 @@ package quire.model;
  * [ the topic's number   | slot   | index ]
  * </pre>
  *
- * <p>The first piece has slot 0, so its id is the partition's. Later pieces take the other slots in turn. A partition has
- * at most {@link Piece#MAX_PIECES} at a time, so a slot comes round only when its last piece has long been dropped, and
- * then at higher offsets. A topic with more partitions than the index can count takes several numbers.
+ * <p>The first piece has slot 0, so its id is the partition's. Later pieces take the other slots in turn. A slot comes round only when its last piece has been dropped ({@link Piece#canMoveOn}), and
+ * then at no lower offsets. A topic with more partitions than the index can count takes several numbers.
  */
 public final class PieceIds {
     static final int INDEX_BITS = 13;
@@ -25,6 +24,11 @@ public final class PieceIds {
     public static long of(long partitionId, int piece) {
         long slot = piece == 0 ? 0 : 1 + Math.floorMod(piece - 1, LATER_SLOTS);
         return partitionId | slot << INDEX_BITS;
+    }
+
+    /** The ids that have one of a topic's numbers run from here up to the next number's. */
+    public static long lowestOf(long topicNumber) {
+        return topicNumber << NUMBER_SHIFT;
     }
 
     public static long partitionOf(long pieceId) {

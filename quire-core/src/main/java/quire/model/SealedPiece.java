@@ -9,6 +9,7 @@ package quire.model;
  * @param maxTimestamp the highest timestamp that a producer gave any of its messages, retained or not
  * @param startEpoch the leader epoch of its first retained message, unless it is empty
  * @param lastEpoch that of the last message before its end
+ * @param heldFrom its journal has confirmed that it freed all before this offset
  */
 public record SealedPiece(
         int number,
@@ -19,7 +20,12 @@ public record SealedPiece(
         long oldestMillis,
         long maxTimestamp,
         int startEpoch,
-        int lastEpoch) {
+        int lastEpoch, long heldFrom) {
+
+    /** One whose journal holds just what it says. */
+    public SealedPiece(int number, int journal, long startOffset, long endOffset, long retainedBytes, long oldestMillis, long maxTimestamp, int startEpoch, int lastEpoch) {
+        this(number, journal, startOffset, endOffset, retainedBytes, oldestMillis, maxTimestamp, startEpoch, lastEpoch, startOffset);
+    }
 
     public boolean isEmpty() {
         return startOffset == endOffset;
@@ -38,8 +44,12 @@ public record SealedPiece(
                 bytesLeft,
                 oldestLeftMillis,
                 maxTimestamp,
-                epochAtOffset,
-                lastEpoch);
+                epochAtOffset, lastEpoch, heldFrom);
+    }
+
+    /** The same once its journal has freed all before its start. */
+    public SealedPiece freed() {
+        return new SealedPiece(number, journal, startOffset, endOffset, retainedBytes, oldestMillis, maxTimestamp, startEpoch, lastEpoch);
     }
 
     /** The same by a clock that is so far ahead. */
@@ -56,7 +66,7 @@ public record SealedPiece(
                 .int64(oldestMillis)
                 .int64(maxTimestamp)
                 .int32(startEpoch)
-                .int32(lastEpoch);
+                .int32(lastEpoch).int64(heldFrom);
     }
 
     public static SealedPiece read(ByteReader in) {
@@ -68,7 +78,6 @@ public record SealedPiece(
                 in.int64(),
                 in.int64(),
                 in.int64(),
-                in.int32(),
-                in.int32());
+                in.int32(), in.int32(), in.int64());
     }
 }

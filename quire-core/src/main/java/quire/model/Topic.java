@@ -162,6 +162,11 @@ public final class Topic {
                 .map(Topic::numberOf);
     }
 
+    /** All that its partitions' ids have. */
+    public LongStream numbers() {
+        return LongStream.concat(LongStream.of(number), addedNumbers());
+    }
+
     /** The highest number that it has taken. */
     public long lastNumber() {
         return addedNumbers().max().orElse(number);

@@ -128,10 +128,10 @@ public final class JournalState {
             case Payload.SealPieces(var ids) -> ids.forEach(id -> changeIfOpen(id, Piece::withSeal));
             case Payload.ContinuePieces(var handoffs) -> continuePieces(entry, handoffs);
             case Payload.TrimHistory(var trims) ->
-                trims.forEach(trim -> changeIfOpen(trim.pieceId(), piece -> piece.trimmedTo(trim.remainder())));
+                trims.forEach(this::trimHistory);
             case Payload.UnlistPieces(var unlistings) ->
                 unlistings.forEach(
-                        each -> changeIfOpen(each.pieceId(), piece -> piece.unlistedThrough(each.lastNumber())));
+                        each -> changeIfOpen(each.pieceId(), piece -> piece.unlisted(each.number())));
             case Payload.Batch _, Payload.EpochStart _ -> {}
         }
         advanceOver(entry);
@@ -182,6 +182,13 @@ public final class JournalState {
                 && !partition.piece().sealed()) {
             partition.setPiece(change.apply(partition.piece()));
             changedPartitions.add(pieceId);
+        }
+    }
+
+    private void trimHistory(Payload.HistoryTrim trim) {
+        changeIfOpen(trim.pieceId(), piece -> piece.trimmedTo(trim.remainder()));
+        if (partitions.get(trim.pieceId()) instanceof Partition partition) {
+            partition.onSizeJudged(trim.bytesJudged());
         }
     }
 

@@ -131,6 +131,11 @@ public final class Partition {
         return worthTrimming;
     }
 
+    /** The size limit was applied to its earlier pieces when it had held so many bytes itself. */
+    void onSizeJudged(long bytes) {
+        worthTrimming &= bytes < bytesEver;
+    }
+
     /** The size limit may have changed. */
     public void reconsiderTrimming() {
         worthTrimming = true;

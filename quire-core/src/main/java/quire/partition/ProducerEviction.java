@@ -16,7 +16,7 @@ import quire.model.Payload.ProducerCutoff;
  * another's. When the table is full, each of these steps gives only what the ones before it could not:
  *
  * <ol>
- *   <li>producers of deleted topics;
+ *   <li>producers of deleted topics, and of pieces that their partitions have left behind;
  *   <li>what any tenant holds beyond a quarter of the table;
  *   <li>producers that have been silent for longer than clients go on retrying;
  *   <li>the oldest of the tenants that hold most, down to a common level.
@@ -64,7 +64,7 @@ public final class ProducerEviction {
     /**
      * Makes room for an eighth of the limit, so that each new producer pays for looking at only a few others.
      *
-     * @param tenantOf gives a partition's tenant, or null if it has been deleted
+     * @param tenantOf gives a partition's tenant, or null if its producers are no longer needed
      */
     public static List<ProducerCutoff> toFit(
             ProducerTable table, int limit, long nowMillis, LongFunction<@Nullable String> tenantOf) {

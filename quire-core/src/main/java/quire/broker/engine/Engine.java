@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.protocol.TrimMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -165,7 +166,8 @@ public final class Engine implements Broker {
                 withJournal(replication.journal(), journal -> journal.roles().receive(from, replication));
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
             case MoveMessage move -> withJournal(move.journal(), journal -> journal.receive(from, move));
-            case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
+            case TrimMessage trim -> withJournal(trim.journal(), journal -> journal.receive(from, trim));
+ case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
             case ControlMessage.Yield request ->
                 withJournal(request.journal(), journal -> journal.roles().onYield(request));
             case ControlMessage.Knock(boolean answer)

@@ -85,7 +85,7 @@ final class JournalAssembler {
                 journal,
                 roles,
                 moves,
-                new Retention(replica, journal.clock(), cluster.catalog(), expiry, host.maintenance(), host.engine()),
+                new Retention(journal, cluster.catalog(), messenger, expiry, host.maintenance(), host.engine()),
                 new ReplicaRepair(journal, pullers.get(), trimmer),
                 new CopySource(replica, messenger, maintenance, host.engine(), config.copyReplyBytes()),
                 messenger,

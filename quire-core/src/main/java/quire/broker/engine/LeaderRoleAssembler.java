@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.broker.retention.HistoryDeletions;
 import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.admission.WritePathFactory;
@@ -54,9 +55,10 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         var leader =
                 new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
         var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), settleSoon);
-        var view = new LeaderView(log, journal.replica(), journal.clock(), backlogReads, host.engine());
+        var deletions = new HistoryDeletions(journal, log, surroundings);
+ var view = new LeaderView(log, deletions, journal.replica(), journal.clock(), backlogReads, host.engine());
         var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);
         return new LeaderRole(
-                journal, log, view, writePaths.create(journal, log, view, refusals), probe, takeover, led, listeners);
+                journal, log, view, writePaths.create(journal, log, view, refusals), deletions, probe, takeover, led, listeners);
     }
 }

@@ -1,5 +1,7 @@
 package quire.broker.journal;
 
+import quire.protocol.TrimMessage;
+import quire.broker.retention.RetentionSchedule;
 import java.util.function.LongSupplier;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.catchup.CopySource;
@@ -65,8 +67,8 @@ public final class HostedJournal {
         return moves;
     }
 
-    Retention retention() {
-        return retention;
+    RetentionSchedule retention() {
+ return retention.schedule();
     }
 
     public void onMetadata(JournalRow row) {
@@ -94,7 +96,7 @@ public final class HostedJournal {
             default -> {
                 boolean repaired = message instanceof CopyMessage.SomeBatches batches && repair.onBatches(batches);
                 if (!repaired && roles.following() instanceof FollowerRole following && following.receive(message)) {
-                    retention.onStateReplaced();
+                    retention.schedule().onStateReplaced();
                     moves.onStateReplaced();
                 }
             }
@@ -107,8 +109,14 @@ public final class HostedJournal {
         }
     }
 
+    public void receive(Member from, TrimMessage message) {
+        if (journal.replica().applyFailure() == null) {
+            retention.receive(from.node(), message, roles.leaderLog());
+        }
+    }
+
     void onApplied(Entry entry) {
-        retention.onApplied(entry);
+ retention.schedule().onApplied(entry);
         moves.onApplied(entry);
         if (roles.leading() instanceof LeaderRole leading) {
             leading.onApplied(entry);

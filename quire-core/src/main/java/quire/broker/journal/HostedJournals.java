@@ -156,14 +156,14 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         }
     }
 
+    /** It needs no routes, which say nothing of sealed pieces, and are gone if the deletion came in a snapshot. */
     private void reconsiderRetention(Topic topic) {
         for (int index = 0; index < topic.partitionCount(); index++) {
-            Route route = catalog.routeOf(topic, index);
-            HostedJournal journal = hosted.get(route.journal());
-            if (journal != null) {
-                journal.retention().reconsider(route.pieceId());
+            if (hosted.get(topic.birthJournal(index)) instanceof HostedJournal journal) {
+                journal.retention().reconsider(topic.partitionId(index));
             }
         }
+        topic.numbers().forEach(number -> hosted.values().forEach(journal -> journal.retention().reconsiderLaterPieces(number)));
     }
 
     @Override
@@ -182,13 +182,17 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
             journal.onApplied(entry);
         }
         // A replica that was behind may have been sent the deleted topic's batches since the last sweep.
-        if (entry.payload() instanceof Payload.DeletePartitions) {
+        if (entry.payload() instanceof Payload.DeletePartitions(var ids) && ids.stream().anyMatch(this::isOfDeletedTopic)) {
             eraseDeletedTopics(true);
         }
     }
 
     public void eraseDeletedTopics(boolean evenIfSeen) {
-        store.erase(catalog.deletions(), id -> catalog.isDeleted(Topic.numberOf(id)), evenIfSeen);
+        store.erase(catalog.deletions(), this::isOfDeletedTopic, evenIfSeen);
+    }
+
+    private boolean isOfDeletedTopic(long pieceId) {
+        return catalog.isDeleted(Topic.numberOf(pieceId));
     }
 
     @Override

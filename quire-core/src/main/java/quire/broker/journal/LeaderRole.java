@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import quire.broker.retention.HistoryDeletions;
 import java.util.List;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
@@ -26,6 +27,7 @@ public final class LeaderRole {
     private final LeaderLog log;
     private final LedJournal view;
     private final WritePath writes;
+ private final HistoryDeletions deletions;
     private final FollowerLatencyProbe probe;
     private final TakeoverTimer takeover;
     private final LedJournals led;
@@ -38,7 +40,7 @@ public final class LeaderRole {
             LocalJournal journal,
             LeaderLog log,
             LedJournal view,
-            WritePath writes,
+            WritePath writes, HistoryDeletions deletions,
             FollowerLatencyProbe probe,
             TakeoverTimer takeover,
             LedJournals led,
@@ -47,6 +49,7 @@ public final class LeaderRole {
         this.log = log;
         this.view = view;
         this.writes = writes;
+ this.deletions = deletions;
         this.probe = probe;
         this.takeover = takeover;
         this.led = led;
@@ -108,6 +111,7 @@ public final class LeaderRole {
             refuseAll(Outcome.TIMED_OUT, Outcome.UNAVAILABLE);
         }
         writes.tick();
+ deletions.tick();
         committed.tick();
         costPerSecond += LOAD_SMOOTHING * ((writes.totalCost() - costAtLastTick) * Ticks.PER_SECOND - costPerSecond);
         costAtLastTick = writes.totalCost();
@@ -127,6 +131,7 @@ public final class LeaderRole {
         log.end();
         // Writers first: telling the consumers of hundreds of partitions keeps the front end busy for a while.
         refuseAll(Outcome.NOT_LEADER, Outcome.NOT_LEADER);
+ deletions.end();
         if (log.isServing()) {
             log.stopServing();
             led.publish(journal.id(), null);

@@ -61,7 +61,7 @@ final class MoveRequests {
                 && journal.replica().state().partition(move.pieceId()) instanceof Partition held
                 && held.piece().number() == move.piece()
                 && !held.piece().sealed()
-                && held.piece().count() < Piece.MAX_PIECES;
+                && held.piece().canMoveOn();
     }
 
     private boolean isRoutedHere(Move move) {

@@ -1,5 +1,6 @@
 package quire.broker.read;
 
+import quire.broker.retention.HistoryDeletions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,14 +35,16 @@ public final class LeaderView implements LedJournal {
     private static final int READ_COST = 16 << 10;
 
     private final LeaderLog log;
+ private final HistoryDeletions deletions;
     private final Replica replica;
     private final BacklogReads backlogReads;
     private final Executor engine;
     /** Only followers set their clocks, so this keeps step with the original, and any thread may read it. */
     private final JournalClock clock;
 
-    public LeaderView(LeaderLog log, Replica replica, JournalClock clock, BacklogReads backlogReads, Executor engine) {
+    public LeaderView(LeaderLog log, HistoryDeletions deletions, Replica replica, JournalClock clock, BacklogReads backlogReads, Executor engine) {
         this.log = log;
+ this.deletions = deletions;
         this.replica = replica;
         this.backlogReads = backlogReads;
         this.engine = engine;
@@ -182,9 +185,22 @@ public final class LeaderView implements LedJournal {
 
     @Override
     public CompletableFuture<Outcome> trim(Topic topic, Route route, long startOffset) {
-        return CompletableFuture.supplyAsync(() -> TrimPoint.at(replica, route.pieceId(), startOffset), engine)
-                .thenCompose(point -> backlogReads.submit(topic.tenant(), READ_COST, () -> point.locate(replica)))
-                .thenComposeAsync(trim -> log.appendControl(new Payload.Trims(List.of(trim))), engine)
+        return CompletableFuture.completedFuture(route.pieceId())
+                .thenComposeAsync(id -> trimOnEngine(topic, id, startOffset), engine)
                 .exceptionally(_ -> Outcome.UNAVAILABLE);
+    }
+
+    private CompletableFuture<Outcome> trimOnEngine(Topic topic, long pieceId, long offset) {
+        if (replica.state().partition(pieceId) instanceof Partition held
+                && held.piece().oldestRetained() != null
+                && offset <= held.startOffset()) {
+            return deletions.deleteBefore(held, offset);
+        }
+        TrimPoint point = TrimPoint.at(replica, pieceId, offset);
+        return backlogReads
+                .submit(topic.tenant(), READ_COST, () -> point.locate(replica))
+                .thenComposeAsync(trim -> log.appendControl(new Payload.Trims(List.of(trim))), engine)
+                // The entry does nothing if a seal came first.
+                .thenApply(outcome -> outcome == Outcome.OK && startOffset(pieceId) < offset ? Outcome.NOT_LEADER : outcome);
     }
 }

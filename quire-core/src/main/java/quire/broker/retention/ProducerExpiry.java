@@ -1,5 +1,8 @@
 package quire.broker.retention;
 
+import quire.model.Route;
+import quire.model.PieceIds;
+import quire.partition.Partition;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -64,10 +67,19 @@ public final class ProducerExpiry {
                 ((long) maxProducersPerNode * topology.nodes().size() / (JournalRow.COPIES * Math.max(1, journals))));
     }
 
-    /** An earlier leader may have known of a topic that this node has yet to hear of. That counts as a tenant of its own. */
-    private @Nullable String tenantOf(long partitionId) {
-        long number = Topic.numberOf(partitionId);
+    /**
+     * Null if nothing needs the piece's producers any more. An earlier leader may have known of a topic that this node has yet
+     * to hear of. That counts as a tenant of its own.
+     */
+    private @Nullable String tenantOf(long pieceId) {
         Catalog catalog = cluster.catalog();
+        // Until the partition has moved again, the next piece may still have to be continued from this one.
+        if (!(replica.state().partition(pieceId) instanceof Partition held)
+                || (catalog.routes().get(PieceIds.partitionOf(pieceId)) instanceof Route route
+                        && route.piece() > held.piece().number() + 1)) {
+            return null;
+        }
+        long number = Topic.numberOf(pieceId);
         Topic topic = catalog.topic(number);
         return topic != null ? topic.tenant() : catalog.isDeleted(number) ? null : "." + number;
     }

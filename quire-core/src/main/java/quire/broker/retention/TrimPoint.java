@@ -23,7 +23,13 @@ public record TrimPoint(long offset, long timeMillis, long bytesBefore, Payload.
         return new TrimPoint(offset, Long.MIN_VALUE, 0, everything);
     }
 
-    static Payload.Trim everythingOf(Replica replica, Partition partition) {
+    /** Drops what lies before an offset, and whatever the limits don't keep of this one piece. */
+    static TrimPoint by(Replica replica, Partition piece, long offset, RetentionLimits limits, long nowMillis) {
+        long bytesBefore = Math.max(0, piece.bytesEver() - limits.bytes());
+        return new TrimPoint(offset, limits.oldestKeptMillis(nowMillis), bytesBefore, everythingOf(replica, piece));
+    }
+
+    private static Payload.Trim everythingOf(Replica replica, Partition partition) {
         return new Payload.Trim(
                 partition.id(),
                 partition.nextOffset(),
