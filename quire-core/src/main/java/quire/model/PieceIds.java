@@ -16,7 +16,7 @@ public final class PieceIds {
     static final int INDEX_BITS = 13;
     static final int NUMBER_SHIFT = 20;
 
-    private static final int LATER_SLOTS = (1 << (NUMBER_SHIFT - INDEX_BITS)) - 1;
+    public static final int LATER_SLOTS = (1 << (NUMBER_SHIFT - INDEX_BITS)) - 1;
     private static final long SLOT_MASK = (long) LATER_SLOTS << INDEX_BITS;
 
     private PieceIds() {}

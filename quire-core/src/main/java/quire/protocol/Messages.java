@@ -58,7 +58,7 @@ import quire.protocol.ReplicationMessage.Probe;
 import quire.protocol.ReplicationMessage.Run;
 import quire.protocol.ReplicationMessage.TooFarBehind;
 import quire.protocol.StoredBytesMessage.StoredBytes;
-import quire.protocol.StoredBytesMessage.TenantJournals;
+import quire.protocol.StoredBytesMessage.PieceAddress;
 import quire.protocol.StoredBytesMessage.WantStoredBytes;
 
 /** The number and the fields of every kind of message between nodes. CONTRIBUTING.md says how to add to them. */
@@ -180,8 +180,8 @@ public final class Messages {
             .add(
                     28,
                     WantStoredBytes.class,
-                    (m, out) -> out.int64(m.id()).structs(m.tenants(), TenantJournals::write),
-                    in -> new WantStoredBytes(in.int64(), in.structs(TenantJournals::read)))
+                    (m, out) -> out.int64(m.id()).structs(m.pieces(), PieceAddress::write),
+                    in -> new WantStoredBytes(in.int64(), in.structs(PieceAddress::read)))
             .add(
                     29,
                     StoredBytes.class,

@@ -12,19 +12,21 @@ public sealed interface StoredBytesMessage extends Message {
         return Lane.BULK;
     }
 
-    /** The asker names the journals, so that none is counted by two nodes that both believe that they lead it. */
-    record WantStoredBytes(long id, List<TenantJournals> tenants) implements StoredBytesMessage {}
+    /** The asker names one piece of each partition, so that none is counted twice by nodes that disagree on where it is. */
+    record WantStoredBytes(long id, List<PieceAddress> pieces) implements StoredBytesMessage {}
 
-    record TenantJournals(String tenant, List<Integer> journals) {
+    record PieceAddress(int journal, long pieceId) {
         void write(ByteWriter out) {
-            out.string(tenant).list(journals, (item, o) -> o.int32(item));
+            out.int32(journal).int64(pieceId);
         }
 
-        static TenantJournals read(ByteReader in) {
-            return new TenantJournals(in.string(), in.list(ByteReader::int32));
+        static PieceAddress read(ByteReader in) {
+            return new PieceAddress(in.int32(), in.int64());
         }
     }
 
-    /** @param bytes one number for each tenant in the question */
-    record StoredBytes(long id, List<Long> bytes) implements StoredBytesMessage {}
+    /** @param bytes for each piece in the question, what it and the pieces before it retain; 0 if this node can't tell */
+    record StoredBytes(long id, List<Long> bytes) implements StoredBytesMessage {
+        public static final long ABSENT = -1;
+    }
 }

@@ -42,13 +42,13 @@ public final class QuietReserve {
         noteScarcity();
         Growth growth = byTenant.computeIfAbsent(tenant, _ -> new Growth());
         if (growth.journals.add(journal)) {
-            long held = local.count(tenant, IntSet.of(journal)).bytes();
+            long held = local.countIn(tenant, IntSet.of(journal)).bytes();
             growth.bytesAtFirst += held;
             growth.bytes += held;
         }
         // What has expired since doesn't count against it.
         if (!growth.isModest(headroom) && tick >= growth.recountTick) {
-            TenantBytes.Count count = local.count(tenant, growth.journals);
+            TenantBytes.Count count = local.countIn(tenant, growth.journals);
             growth.bytes = count.bytes();
             growth.recountTick = tick + count.restTicks();
         }

@@ -1,9 +1,6 @@
 package quire.broker.capacity;
 
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,22 +10,24 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import quire.model.JournalRow;
 import quire.model.Network;
+import quire.model.Route;
 import quire.model.Ticks;
 import quire.model.Topology;
 import quire.protocol.StoredBytesMessage;
+import quire.protocol.StoredBytesMessage.PieceAddress;
 import quire.protocol.StoredBytesMessage.StoredBytes;
-import quire.protocol.StoredBytesMessage.TenantJournals;
 import quire.protocol.StoredBytesMessage.WantStoredBytes;
 
 /**
- * Asks other journals' leaders what a tenant stores there, and answers the same from them. A journal that doesn't answer
- * in time counts as empty, so a fault can let a tenant store more than its limit, but can never refuse one within it.
+ * Asks other journals' leaders what a tenant's partitions store, and answers the same from them. Each partition is counted
+ * once, through its latest piece. A journal that doesn't answer in time counts as empty, so a fault can let a tenant store
+ * more than its limit, but can never refuse one within it.
  */
 public final class StoredBytesCensus {
-    private static final int TENANTS_PER_QUESTION = 500;
+    private static final int PIECES_PER_QUESTION = 4000;
     private static final int PATIENCE_TICKS = Ticks.ofMillis(600);
 
-    /** One tenant's sum over the nodes that were asked. */
+    /** One tenant's sum over the partitions that were asked about. */
     private static final class Tally {
         final LongConsumer done;
         int awaited;
@@ -47,7 +46,16 @@ public final class StoredBytesCensus {
         }
     }
 
-    private record Question(List<TenantJournals> tenants, List<Tally> tallies, long tick) {}
+    /** @param ofPrevious the route's own piece has yet to be continued, so the one before it is asked about */
+    private record Lookup(Route route, boolean ofPrevious, Tally tally) {
+        PieceAddress address() {
+            return ofPrevious
+                    ? new PieceAddress(route.from(), route.previousPieceId())
+                    : new PieceAddress(route.journal(), route.pieceId());
+        }
+    }
+
+    private record Question(List<Lookup> lookups, long tick) {}
 
     private final TenantBytes local;
     private final Supplier<Topology> topology;
@@ -64,27 +72,25 @@ public final class StoredBytesCensus {
         this.requestIds = requestIds;
     }
 
-    /** Calls {@code done} exactly once: at once if there is nobody to ask, and within a second otherwise. */
-    void count(String tenant, IntSet journals, LongConsumer done) {
-        Map<Integer, List<Integer>> byLeader = new HashMap<>();
-        for (int journal : journals) {
-            JournalRow row = topology.get().journal(journal);
-            if (row.hasLeader()) {
-                byLeader.computeIfAbsent(row.leader(), _ -> new ArrayList<>()).add(journal);
-            }
-        }
-        Tally tally = new Tally(byLeader.size() + 1, done);
-        byLeader.forEach((node, led) -> {
-            Question question =
-                    unsentByNode.computeIfAbsent(node, _ -> new Question(new ArrayList<>(), new ArrayList<>(), tick));
-            question.tenants().add(new TenantJournals(tenant, led));
-            question.tallies().add(tally);
-            if (question.tenants().size() == TENANTS_PER_QUESTION) {
-                send(node, question);
-                unsentByNode.remove(node);
-            }
-        });
+    /** Calls {@code done} exactly once: at once if there is nobody to ask, and within two seconds otherwise. */
+    void count(List<Route> partitions, LongConsumer done) {
+        Tally tally = new Tally(partitions.size() + 1, done);
+        partitions.forEach(route -> ask(new Lookup(route, false, tally)));
         tally.add(0);
+    }
+
+    private void ask(Lookup lookup) {
+        JournalRow row = topology.get().journal(lookup.address().journal());
+        if (!row.hasLeader()) {
+            lookup.tally().add(0);
+            return;
+        }
+        Question question = unsentByNode.computeIfAbsent(row.leader(), _ -> new Question(new ArrayList<>(), tick));
+        question.lookups().add(lookup);
+        if (question.lookups().size() == PIECES_PER_QUESTION) {
+            send(row.leader(), question);
+            unsentByNode.remove(row.leader());
+        }
     }
 
     /** Questions wait for the tick, so that however many tenants write, each node gets few. */
@@ -94,7 +100,7 @@ public final class StoredBytesCensus {
             Question question = questions.next();
             if (tick - question.tick() > PATIENCE_TICKS) {
                 questions.remove();
-                question.tallies().forEach(tally -> tally.add(0));
+                question.lookups().forEach(lookup -> lookup.tally().add(0));
             }
         }
         unsentByNode.forEach(this::send);
@@ -104,26 +110,33 @@ public final class StoredBytesCensus {
     private void send(int node, Question question) {
         long id = requestIds.getAsLong();
         unanswered.put(id, question);
-        network.send(node, new WantStoredBytes(id, question.tenants()));
+        network.send(node, new WantStoredBytes(id, question.lookups().stream().map(Lookup::address).toList()));
     }
 
     public void receive(int from, StoredBytesMessage message) {
         switch (message) {
-            case WantStoredBytes(long id, var tenants) ->
-                network.send(
-                        from,
-                        new StoredBytes(id, tenants.stream().map(this::bytesOf).toList()));
+            case WantStoredBytes(long id, var pieces) ->
+                network.send(from, new StoredBytes(id, pieces.stream().map(this::bytesThrough).toList()));
             case StoredBytes(long id, var bytes) -> {
                 if (unanswered.remove(id) instanceof Question question) {
-                    for (int i = 0; i < question.tallies().size(); i++) {
-                        question.tallies().get(i).add(i < bytes.size() ? bytes.get(i) : 0);
+                    for (int i = 0; i < question.lookups().size(); i++) {
+                        onAnswer(question.lookups().get(i), i < bytes.size() ? bytes.get(i) : 0);
                     }
                 }
             }
         }
     }
 
-    private long bytesOf(TenantJournals asked) {
-        return local.count(asked.tenant(), new IntOpenHashSet(asked.journals())).bytes();
+    private long bytesThrough(PieceAddress piece) {
+        return piece.journal() < topology.get().journals().size() ? local.bytesThrough(piece.journal(), piece.pieceId()) : 0;
+    }
+
+    /** Silence is no reason to ask the previous piece, which knows nothing of what has been trimmed since its seal. */
+    private void onAnswer(Lookup lookup, long bytes) {
+        if (bytes == StoredBytes.ABSENT && lookup.route().hasMoved() && !lookup.ofPrevious()) {
+            ask(new Lookup(lookup.route(), true, lookup.tally()));
+        } else {
+            lookup.tally().add(Math.max(0, bytes));
+        }
     }
 }

@@ -82,7 +82,7 @@ public final class StoredBytesQuota {
     }
 
     private void recount(String tenant, Estimate estimate, long mostThatFits) {
-        TenantBytes.Count here = local.count(tenant, null);
+        TenantBytes.Count here = local.count(tenant);
         long covered = estimate.admittedSince;
         long startTick = tick;
         estimate.restTicks = here.restTicks();
@@ -94,7 +94,7 @@ public final class StoredBytesQuota {
             return;
         }
         estimate.counting = true;
-        census.count(tenant, here.uncounted(), elsewhere -> {
+        census.count(here.uncounted(), elsewhere -> {
             estimate.countedBytes = here.bytes() + elsewhere;
             estimate.admittedSince -= covered;
             estimate.countedTick = startTick;

@@ -1,25 +1,29 @@
 package quire.broker.capacity;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.Catalog;
+import quire.model.PieceIds;
+import quire.model.Route;
 import quire.model.Ticks;
 import quire.model.Topic;
 import quire.partition.JournalState;
 import quire.partition.Partition;
+import quire.protocol.StoredBytesMessage.StoredBytes;
 
 /** Counts what one tenant stores in this node's replicas. It visits that tenant's partitions, and no others. */
 public final class TenantBytes {
-    private static final int PARTITIONS_PER_TICK_OF_REST = 200;
+    private static final int LOOKUPS_PER_TICK_OF_REST = 200;
     private static final int LONGEST_REST_TICKS = 10 * Ticks.PER_SECOND;
 
     /**
-     * @param uncounted the journals that hold the rest of the tenant's partitions
+     * @param uncounted the rest of the tenant's partitions
      * @param restTicks how long to wait before counting again, so that a large tenant can't keep the engine busy
      */
-    record Count(long bytes, IntSet uncounted, int restTicks) {}
+    record Count(long bytes, List<Route> uncounted, int restTicks) {}
 
     private final Catalog catalog;
     private final IntFunction<@Nullable JournalState> inSync;
@@ -30,26 +34,62 @@ public final class TenantBytes {
         this.inSync = inSync;
     }
 
-    /** @param journals those to count, or null for all that are in sync here */
-    Count count(String tenant, @Nullable IntSet journals) {
+    /** The whole of each partition whose open piece is here. That piece knows the sizes of the others. */
+    Count count(String tenant) {
         long bytes = 0;
-        int partitions = 0;
-        IntSet uncounted = new IntLinkedOpenHashSet();
+        int lookups = 0;
+        List<Route> uncounted = new ArrayList<>();
         for (Topic topic : catalog.topicsOf(tenant)) {
-            partitions += topic.partitionCount();
+            lookups += topic.partitionCount();
             for (int index = 0; index < topic.partitionCount(); index++) {
-                int journal = topic.birthJournal(index);
-                if (journals != null && !journals.contains(journal)) {
-                    continue;
-                }
-                JournalState state = inSync.apply(journal);
-                if (state == null) {
-                    uncounted.add(journal);
-                } else if (state.partition(topic.partitionId(index)) instanceof Partition partition) {
-                    bytes += partition.retainedBytes();
+                Route route = catalog.routeOf(topic, index);
+                JournalState state = inSync.apply(route.journal());
+                if (state != null && state.partition(route.pieceId()) instanceof Partition piece) {
+                    bytes += piece.retainedBytesWithHistory();
+                } else if (state == null || route.hasMoved()) {
+                    uncounted.add(route);
                 }
             }
         }
-        return new Count(bytes, uncounted, Math.min(1 + partitions / PARTITIONS_PER_TICK_OF_REST, LONGEST_REST_TICKS));
+        return new Count(bytes, uncounted, restAfter(lookups));
+    }
+
+    /** As in {@link StoredBytes}. */
+    long bytesThrough(int journal, long pieceId) {
+        if (!(inSync.apply(journal) instanceof JournalState state)) {
+            return 0;
+        }
+        return state.partition(pieceId) instanceof Partition piece ? piece.retainedBytesWithHistory() : StoredBytes.ABSENT;
+    }
+
+    /** Just what lies in these journals, sealed or open. A move changes nothing in that, as it frees and fills no disk. */
+    Count countIn(String tenant, IntSet journals) {
+        long bytes = 0;
+        int lookups = 0;
+        for (Topic topic : catalog.topicsOf(tenant)) {
+            for (int index = 0; index < topic.partitionCount(); index++) {
+                Route route = catalog.routeOf(topic, index);
+                int birthJournal = topic.birthJournal(index);
+                bytes += journals.contains(birthJournal) ? ownBytes(birthJournal, route.partitionId()) : 0;
+                lookups++;
+                for (int slot = Math.min(route.piece(), PieceIds.LATER_SLOTS); slot > 0; slot--) {
+                    for (int journal : journals) {
+                        bytes += ownBytes(journal, PieceIds.of(route.partitionId(), slot));
+                        lookups++;
+                    }
+                }
+            }
+        }
+        return new Count(bytes, List.of(), restAfter(lookups));
+    }
+
+    private long ownBytes(int journal, long pieceId) {
+        return inSync.apply(journal) instanceof JournalState state && state.partition(pieceId) instanceof Partition piece
+                ? piece.retainedBytes()
+                : 0;
+    }
+
+    private static int restAfter(int lookups) {
+        return Math.min(1 + lookups / LOOKUPS_PER_TICK_OF_REST, LONGEST_REST_TICKS);
     }
 }
