@@ -49,7 +49,10 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
 
     /** In the history after one of its pieces. */
     public long bytesAfter(int pieceNumber) {
-        return history.stream().filter(row -> row.number() > pieceNumber).mapToLong(SealedPiece::retainedBytes).sum();
+        return history.stream()
+                .filter(row -> row.number() > pieceNumber)
+                .mapToLong(SealedPiece::retainedBytes)
+                .sum();
     }
 
     /**
@@ -62,7 +65,8 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
         }
         boolean keepsLast = oldestRetained() != null;
         return history.stream()
-                .filter(row -> row.isEmpty() ? !(keepsLast && row.number() == number - 1) : row.heldFrom() < row.startOffset())
+                .filter(row ->
+                        row.isEmpty() ? !(keepsLast && row.number() == number - 1) : row.heldFrom() < row.startOffset())
                 .toList();
     }
 
@@ -89,7 +93,9 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
 
     /** Forgets an earlier piece, if it is empty. */
     public Piece unlisted(int pieceNumber) {
-        return withHistory(history.stream().filter(row -> row.number() != pieceNumber || !row.isEmpty()).toList());
+        return withHistory(history.stream()
+                .filter(row -> row.number() != pieceNumber || !row.isEmpty())
+                .toList());
     }
 
     private Piece withHistory(List<SealedPiece> rows) {

@@ -20,11 +20,31 @@ public record SealedPiece(
         long oldestMillis,
         long maxTimestamp,
         int startEpoch,
-        int lastEpoch, long heldFrom) {
+        int lastEpoch,
+        long heldFrom) {
 
     /** One whose journal holds just what it says. */
-    public SealedPiece(int number, int journal, long startOffset, long endOffset, long retainedBytes, long oldestMillis, long maxTimestamp, int startEpoch, int lastEpoch) {
-        this(number, journal, startOffset, endOffset, retainedBytes, oldestMillis, maxTimestamp, startEpoch, lastEpoch, startOffset);
+    public SealedPiece(
+            int number,
+            int journal,
+            long startOffset,
+            long endOffset,
+            long retainedBytes,
+            long oldestMillis,
+            long maxTimestamp,
+            int startEpoch,
+            int lastEpoch) {
+        this(
+                number,
+                journal,
+                startOffset,
+                endOffset,
+                retainedBytes,
+                oldestMillis,
+                maxTimestamp,
+                startEpoch,
+                lastEpoch,
+                startOffset);
     }
 
     public boolean isEmpty() {
@@ -44,12 +64,23 @@ public record SealedPiece(
                 bytesLeft,
                 oldestLeftMillis,
                 maxTimestamp,
-                epochAtOffset, lastEpoch, heldFrom);
+                epochAtOffset,
+                lastEpoch,
+                heldFrom);
     }
 
     /** The same once its journal has freed all before its start. */
     public SealedPiece freed() {
-        return new SealedPiece(number, journal, startOffset, endOffset, retainedBytes, oldestMillis, maxTimestamp, startEpoch, lastEpoch);
+        return new SealedPiece(
+                number,
+                journal,
+                startOffset,
+                endOffset,
+                retainedBytes,
+                oldestMillis,
+                maxTimestamp,
+                startEpoch,
+                lastEpoch);
     }
 
     /** The same by a clock that is so far ahead. */
@@ -66,7 +97,8 @@ public record SealedPiece(
                 .int64(oldestMillis)
                 .int64(maxTimestamp)
                 .int32(startEpoch)
-                .int32(lastEpoch).int64(heldFrom);
+                .int32(lastEpoch)
+                .int64(heldFrom);
     }
 
     public static SealedPiece read(ByteReader in) {
@@ -78,6 +110,8 @@ public record SealedPiece(
                 in.int64(),
                 in.int64(),
                 in.int64(),
-                in.int32(), in.int32(), in.int64());
+                in.int32(),
+                in.int32(),
+                in.int64());
     }
 }

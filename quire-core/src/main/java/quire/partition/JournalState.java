@@ -127,11 +127,9 @@ public final class JournalState {
             }
             case Payload.SealPieces(var ids) -> ids.forEach(id -> changeIfOpen(id, Piece::withSeal));
             case Payload.ContinuePieces(var handoffs) -> continuePieces(entry, handoffs);
-            case Payload.TrimHistory(var trims) ->
-                trims.forEach(this::trimHistory);
+            case Payload.TrimHistory(var trims) -> trims.forEach(this::trimHistory);
             case Payload.UnlistPieces(var unlistings) ->
-                unlistings.forEach(
-                        each -> changeIfOpen(each.pieceId(), piece -> piece.unlisted(each.number())));
+                unlistings.forEach(each -> changeIfOpen(each.pieceId(), piece -> piece.unlisted(each.number())));
             case Payload.Batch _, Payload.EpochStart _ -> {}
         }
         advanceOver(entry);

@@ -1,12 +1,5 @@
 package quire.protocol;
 
-import quire.protocol.TrimMessage.ListedPiece;
-import quire.protocol.TrimMessage.TrimLocation;
-import quire.protocol.TrimMessage.TrimQuery;
-import quire.protocol.TrimMessage.PiecesFreed;
-import quire.protocol.TrimMessage.FreePieces;
-import quire.protocol.TrimMessage.TrimsLocated;
-import quire.protocol.TrimMessage.LocateTrims;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -57,9 +50,16 @@ import quire.protocol.ReplicationMessage.LogShape;
 import quire.protocol.ReplicationMessage.Probe;
 import quire.protocol.ReplicationMessage.Run;
 import quire.protocol.ReplicationMessage.TooFarBehind;
-import quire.protocol.StoredBytesMessage.StoredBytes;
 import quire.protocol.StoredBytesMessage.PieceAddress;
+import quire.protocol.StoredBytesMessage.StoredBytes;
 import quire.protocol.StoredBytesMessage.WantStoredBytes;
+import quire.protocol.TrimMessage.FreePieces;
+import quire.protocol.TrimMessage.ListedPiece;
+import quire.protocol.TrimMessage.LocateTrims;
+import quire.protocol.TrimMessage.PiecesFreed;
+import quire.protocol.TrimMessage.TrimLocation;
+import quire.protocol.TrimMessage.TrimQuery;
+import quire.protocol.TrimMessage.TrimsLocated;
 
 /** The number and the fields of every kind of message between nodes. CONTRIBUTING.md says how to add to them. */
 public final class Messages {
@@ -274,10 +274,30 @@ public final class Messages {
                     (m, out) ->
                             out.struct(m.of(), Member::write).bool(m.fatal()).string(m.reason()),
                     in -> new Rejection(in.struct(Member::read), in.bool(), in.string()))
-.add(72, LocateTrims.class, (m, out) -> out.int32(m.journal()).int32(m.asker()).int64(m.askedAtMillis()).structs(m.queries(), TrimQuery::write), in -> new LocateTrims(in.int32(), in.int32(), in.int64(), in.structs(TrimQuery::read)))
-.add(73, TrimsLocated.class, (m, out) -> out.int32(m.journal()).int64(m.askedAtMillis()).structs(m.locations(), TrimLocation::write), in -> new TrimsLocated(in.int32(), in.int64(), in.structs(TrimLocation::read)))
-.add(74, FreePieces.class, (m, out) -> out.int32(m.journal()).int32(m.asker()).structs(m.pieces(), ListedPiece::write), in -> new FreePieces(in.int32(), in.int32(), in.structs(ListedPiece::read)))
-.add(75, PiecesFreed.class, (m, out) -> out.int32(m.journal()).structs(m.pieces(), ListedPiece::write), in -> new PiecesFreed(in.int32(), in.structs(ListedPiece::read)));
+            .add(
+                    72,
+                    LocateTrims.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.asker())
+                            .int64(m.askedAtMillis())
+                            .structs(m.queries(), TrimQuery::write),
+                    in -> new LocateTrims(in.int32(), in.int32(), in.int64(), in.structs(TrimQuery::read)))
+            .add(
+                    73,
+                    TrimsLocated.class,
+                    (m, out) ->
+                            out.int32(m.journal()).int64(m.askedAtMillis()).structs(m.locations(), TrimLocation::write),
+                    in -> new TrimsLocated(in.int32(), in.int64(), in.structs(TrimLocation::read)))
+            .add(
+                    74,
+                    FreePieces.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.asker()).structs(m.pieces(), ListedPiece::write),
+                    in -> new FreePieces(in.int32(), in.int32(), in.structs(ListedPiece::read)))
+            .add(
+                    75,
+                    PiecesFreed.class,
+                    (m, out) -> out.int32(m.journal()).structs(m.pieces(), ListedPiece::write),
+                    in -> new PiecesFreed(in.int32(), in.structs(ListedPiece::read)));
 
     private Messages() {}
 

@@ -40,7 +40,12 @@ public sealed interface TrimMessage extends Message {
         public static final long NO_LIMIT = Long.MAX_VALUE;
 
         void write(ByteWriter out) {
-            out.int64(partitionId).int32(number).int64(endOffset).int64(offset).int64(maxAgeMillis).int64(keptBytes);
+            out.int64(partitionId)
+                    .int32(number)
+                    .int64(endOffset)
+                    .int64(offset)
+                    .int64(maxAgeMillis)
+                    .int64(keptBytes);
         }
 
         static TrimQuery read(ByteReader in) {
@@ -51,7 +56,11 @@ public sealed interface TrimMessage extends Message {
     /** @param ageMillis of the first batch that is left, whose leader epoch is {@code startEpoch} */
     record TrimLocation(TrimQuery query, long startOffset, long bytesLeft, long ageMillis, int startEpoch) {
         void write(ByteWriter out) {
-            out.struct(query, TrimQuery::write).int64(startOffset).int64(bytesLeft).int64(ageMillis).int32(startEpoch);
+            out.struct(query, TrimQuery::write)
+                    .int64(startOffset)
+                    .int64(bytesLeft)
+                    .int64(ageMillis)
+                    .int32(startEpoch);
         }
 
         static TrimLocation read(ByteReader in) {

@@ -82,7 +82,11 @@ final class Samples {
     static Stream<Class<?>> kindsOf(Class<?> type) {
         if (type == Message.class) {
             return Stream.<Class<?>>of(
-                            ReplicationMessage.class, CopyMessage.class, StoredBytesMessage.class, TrimMessage.class, ControlMessage.class)
+                            ReplicationMessage.class,
+                            CopyMessage.class,
+                            StoredBytesMessage.class,
+                            TrimMessage.class,
+                            ControlMessage.class)
                     .flatMap(Samples::kindsOf);
         }
         return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(Samples::kindsOf) : Stream.of(type);

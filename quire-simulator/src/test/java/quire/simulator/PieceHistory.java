@@ -196,12 +196,16 @@ final class PieceHistory {
                     "journal %d has the start, end and size of %s as %s, not %s", journal, partition, actual, expected);
         }
         List<SealedPiece> rows = held.piece().history();
-        int firstListed = newest.route.piece() - rows.size();
-        for (int number = 0; number < newest.route.piece(); number++) {
-            Span span = spans.get(number);
-            if (number < firstListed ? span.stage != Stage.DROPPED : !describes(rows.get(number - firstListed), span)) {
-                throw world.violation("%s has lost track of its piece %d: %s", partition, number, rows);
+        int matched = 0;
+        for (Span span : spans.subList(0, newest.route.piece())) {
+            if (matched < rows.size() && describes(rows.get(matched), span)) {
+                matched++;
+            } else if (span.stage != Stage.DROPPED) {
+                throw world.violation("%s has lost track of its piece %d: %s", partition, span.route.piece(), rows);
             }
+        }
+        if (matched < rows.size()) {
+            throw world.violation("%s lists a piece that it never had: %s", partition, rows.get(matched));
         }
     }
 

@@ -110,13 +110,19 @@ public final class StoredBytesCensus {
     private void send(int node, Question question) {
         long id = requestIds.getAsLong();
         unanswered.put(id, question);
-        network.send(node, new WantStoredBytes(id, question.lookups().stream().map(Lookup::address).toList()));
+        network.send(
+                node,
+                new WantStoredBytes(
+                        id, question.lookups().stream().map(Lookup::address).toList()));
     }
 
     public void receive(int from, StoredBytesMessage message) {
         switch (message) {
             case WantStoredBytes(long id, var pieces) ->
-                network.send(from, new StoredBytes(id, pieces.stream().map(this::bytesThrough).toList()));
+                network.send(
+                        from,
+                        new StoredBytes(
+                                id, pieces.stream().map(this::bytesThrough).toList()));
             case StoredBytes(long id, var bytes) -> {
                 if (unanswered.remove(id) instanceof Question question) {
                     for (int i = 0; i < question.lookups().size(); i++) {
@@ -128,7 +134,9 @@ public final class StoredBytesCensus {
     }
 
     private long bytesThrough(PieceAddress piece) {
-        return piece.journal() < topology.get().journals().size() ? local.bytesThrough(piece.journal(), piece.pieceId()) : 0;
+        return piece.journal() < topology.get().journals().size()
+                ? local.bytesThrough(piece.journal(), piece.pieceId())
+                : 0;
     }
 
     /** Silence is no reason to ask the previous piece, which knows nothing of what has been trimmed since its seal. */

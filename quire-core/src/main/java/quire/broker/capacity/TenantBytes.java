@@ -59,7 +59,9 @@ public final class TenantBytes {
         if (!(inSync.apply(journal) instanceof JournalState state)) {
             return 0;
         }
-        return state.partition(pieceId) instanceof Partition piece ? piece.retainedBytesWithHistory() : StoredBytes.ABSENT;
+        return state.partition(pieceId) instanceof Partition piece
+                ? piece.retainedBytesWithHistory()
+                : StoredBytes.ABSENT;
     }
 
     /** Just what lies in these journals, sealed or open. A move changes nothing in that, as it frees and fills no disk. */
@@ -84,7 +86,8 @@ public final class TenantBytes {
     }
 
     private long ownBytes(int journal, long pieceId) {
-        return inSync.apply(journal) instanceof JournalState state && state.partition(pieceId) instanceof Partition piece
+        return inSync.apply(journal) instanceof JournalState state
+                        && state.partition(pieceId) instanceof Partition piece
                 ? piece.retainedBytes()
                 : 0;
     }

@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.protocol.TrimMessage;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -54,6 +53,7 @@ import quire.protocol.CopyMessage;
 import quire.protocol.MoveMessage;
 import quire.protocol.ReplicationMessage;
 import quire.protocol.StoredBytesMessage;
+import quire.protocol.TrimMessage;
 import quire.storage.Store;
 
 /**
@@ -167,7 +167,7 @@ public final class Engine implements Broker {
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
             case MoveMessage move -> withJournal(move.journal(), journal -> journal.receive(from, move));
             case TrimMessage trim -> withJournal(trim.journal(), journal -> journal.receive(from, trim));
- case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
+            case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
             case ControlMessage.Yield request ->
                 withJournal(request.journal(), journal -> journal.roles().onYield(request));
             case ControlMessage.Knock(boolean answer)

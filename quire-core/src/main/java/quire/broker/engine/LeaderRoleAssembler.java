@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.retention.HistoryDeletions;
 import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.admission.WritePathFactory;
@@ -12,6 +11,7 @@ import quire.broker.read.BacklogReads;
 import quire.broker.read.LeaderView;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.HistoryDeletions;
 import quire.broker.status.FollowerDelays;
 import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
@@ -56,9 +56,17 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
         var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), settleSoon);
         var deletions = new HistoryDeletions(journal, log, surroundings);
- var view = new LeaderView(log, deletions, journal.replica(), journal.clock(), backlogReads, host.engine());
+        var view = new LeaderView(log, deletions, journal.replica(), journal.clock(), backlogReads, host.engine());
         var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);
         return new LeaderRole(
-                journal, log, view, writePaths.create(journal, log, view, refusals), deletions, probe, takeover, led, listeners);
+                journal,
+                log,
+                view,
+                writePaths.create(journal, log, view, refusals),
+                deletions,
+                probe,
+                takeover,
+                led,
+                listeners);
     }
 }

@@ -1,7 +1,5 @@
 package quire.broker.journal;
 
-import quire.protocol.TrimMessage;
-import quire.broker.retention.RetentionSchedule;
 import java.util.function.LongSupplier;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.catchup.CopySource;
@@ -9,6 +7,7 @@ import quire.broker.catchup.ReplicaRepair;
 import quire.broker.move.JournalMoves;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.Retention;
+import quire.broker.retention.RetentionSchedule;
 import quire.broker.status.Telemetry;
 import quire.model.Entry;
 import quire.model.JournalRow;
@@ -16,6 +15,7 @@ import quire.model.Member;
 import quire.model.OffsetRange;
 import quire.protocol.CopyMessage;
 import quire.protocol.MoveMessage;
+import quire.protocol.TrimMessage;
 import quire.replication.Surroundings;
 
 /** This node's replica of one journal: its role, and the moves, retention, repair and copying that go on in any role. */
@@ -68,7 +68,7 @@ public final class HostedJournal {
     }
 
     RetentionSchedule retention() {
- return retention.schedule();
+        return retention.schedule();
     }
 
     public void onMetadata(JournalRow row) {
@@ -116,7 +116,7 @@ public final class HostedJournal {
     }
 
     void onApplied(Entry entry) {
- retention.schedule().onApplied(entry);
+        retention.schedule().onApplied(entry);
         moves.onApplied(entry);
         if (roles.leading() instanceof LeaderRole leading) {
             leading.onApplied(entry);

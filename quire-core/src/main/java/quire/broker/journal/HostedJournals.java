@@ -163,7 +163,9 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
                 journal.retention().reconsider(topic.partitionId(index));
             }
         }
-        topic.numbers().forEach(number -> hosted.values().forEach(journal -> journal.retention().reconsiderLaterPieces(number)));
+        topic.numbers()
+                .forEach(number ->
+                        hosted.values().forEach(journal -> journal.retention().reconsiderLaterPieces(number)));
     }
 
     @Override
@@ -182,7 +184,8 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
             journal.onApplied(entry);
         }
         // A replica that was behind may have been sent the deleted topic's batches since the last sweep.
-        if (entry.payload() instanceof Payload.DeletePartitions(var ids) && ids.stream().anyMatch(this::isOfDeletedTopic)) {
+        if (entry.payload() instanceof Payload.DeletePartitions(var ids)
+                && ids.stream().anyMatch(this::isOfDeletedTopic)) {
             eraseDeletedTopics(true);
         }
     }

@@ -1,6 +1,5 @@
 package quire.broker.journal;
 
-import quire.broker.retention.HistoryDeletions;
 import java.util.List;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
@@ -9,6 +8,7 @@ import quire.broker.admission.ProducedBatch;
 import quire.broker.admission.WritePath;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.HistoryDeletions;
 import quire.broker.status.ByteRateMeter;
 import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
@@ -27,7 +27,7 @@ public final class LeaderRole {
     private final LeaderLog log;
     private final LedJournal view;
     private final WritePath writes;
- private final HistoryDeletions deletions;
+    private final HistoryDeletions deletions;
     private final FollowerLatencyProbe probe;
     private final TakeoverTimer takeover;
     private final LedJournals led;
@@ -40,7 +40,8 @@ public final class LeaderRole {
             LocalJournal journal,
             LeaderLog log,
             LedJournal view,
-            WritePath writes, HistoryDeletions deletions,
+            WritePath writes,
+            HistoryDeletions deletions,
             FollowerLatencyProbe probe,
             TakeoverTimer takeover,
             LedJournals led,
@@ -49,7 +50,7 @@ public final class LeaderRole {
         this.log = log;
         this.view = view;
         this.writes = writes;
- this.deletions = deletions;
+        this.deletions = deletions;
         this.probe = probe;
         this.takeover = takeover;
         this.led = led;
@@ -111,7 +112,7 @@ public final class LeaderRole {
             refuseAll(Outcome.TIMED_OUT, Outcome.UNAVAILABLE);
         }
         writes.tick();
- deletions.tick();
+        deletions.tick();
         committed.tick();
         costPerSecond += LOAD_SMOOTHING * ((writes.totalCost() - costAtLastTick) * Ticks.PER_SECOND - costPerSecond);
         costAtLastTick = writes.totalCost();
@@ -131,7 +132,7 @@ public final class LeaderRole {
         log.end();
         // Writers first: telling the consumers of hundreds of partitions keeps the front end busy for a while.
         refuseAll(Outcome.NOT_LEADER, Outcome.NOT_LEADER);
- deletions.end();
+        deletions.end();
         if (log.isServing()) {
             log.stopServing();
             led.publish(journal.id(), null);

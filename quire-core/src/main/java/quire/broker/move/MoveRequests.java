@@ -8,7 +8,6 @@ import quire.broker.replica.LocalJournal;
 import quire.model.Catalog;
 import quire.model.Move;
 import quire.model.Payload;
-import quire.model.Piece;
 import quire.model.Route;
 import quire.partition.Partition;
 import quire.protocol.ControlMessage.ReadyToMove;

@@ -1,6 +1,5 @@
 package quire.broker.read;
 
-import quire.broker.retention.HistoryDeletions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -13,6 +12,7 @@ import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.broker.replica.LeaderLog;
+import quire.broker.retention.HistoryDeletions;
 import quire.broker.retention.TrimPoint;
 import quire.model.CommittedBatch;
 import quire.model.Headroom;
@@ -35,16 +35,22 @@ public final class LeaderView implements LedJournal {
     private static final int READ_COST = 16 << 10;
 
     private final LeaderLog log;
- private final HistoryDeletions deletions;
+    private final HistoryDeletions deletions;
     private final Replica replica;
     private final BacklogReads backlogReads;
     private final Executor engine;
     /** Only followers set their clocks, so this keeps step with the original, and any thread may read it. */
     private final JournalClock clock;
 
-    public LeaderView(LeaderLog log, HistoryDeletions deletions, Replica replica, JournalClock clock, BacklogReads backlogReads, Executor engine) {
+    public LeaderView(
+            LeaderLog log,
+            HistoryDeletions deletions,
+            Replica replica,
+            JournalClock clock,
+            BacklogReads backlogReads,
+            Executor engine) {
         this.log = log;
- this.deletions = deletions;
+        this.deletions = deletions;
         this.replica = replica;
         this.backlogReads = backlogReads;
         this.engine = engine;
@@ -201,6 +207,7 @@ public final class LeaderView implements LedJournal {
                 .submit(topic.tenant(), READ_COST, () -> point.locate(replica))
                 .thenComposeAsync(trim -> log.appendControl(new Payload.Trims(List.of(trim))), engine)
                 // The entry does nothing if a seal came first.
-                .thenApply(outcome -> outcome == Outcome.OK && startOffset(pieceId) < offset ? Outcome.NOT_LEADER : outcome);
+                .thenApply(outcome ->
+                        outcome == Outcome.OK && startOffset(pieceId) < offset ? Outcome.NOT_LEADER : outcome);
     }
 }

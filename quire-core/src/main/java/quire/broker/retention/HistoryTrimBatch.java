@@ -92,7 +92,8 @@ final class HistoryTrimBatch {
             TrimMessage message =
                     wrap.apply(List.copyOf(all.subList(first, Math.min(all.size(), first + MAX_PER_MESSAGE))));
             // A piece can be in a journal that only lost metadata knew of.
-            if (message.journal() < journals.size() && journals.get(message.journal()).hasLeader()) {
+            if (message.journal() < journals.size()
+                    && journals.get(message.journal()).hasLeader()) {
                 network.send(journals.get(message.journal()).leader(), message);
             }
         }

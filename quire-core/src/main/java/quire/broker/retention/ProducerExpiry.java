@@ -1,8 +1,5 @@
 package quire.broker.retention;
 
-import quire.model.Route;
-import quire.model.PieceIds;
-import quire.partition.Partition;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +9,11 @@ import quire.model.ClusterState;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Payload;
+import quire.model.PieceIds;
+import quire.model.Route;
 import quire.model.Topic;
 import quire.model.Topology;
+import quire.partition.Partition;
 import quire.partition.ProducerEviction;
 import quire.partition.ProducerTable;
 import quire.storage.Replica;

@@ -121,12 +121,13 @@ public final class Retention {
     /** Only after accepted loss: the entries that trimmed these are gone, but so are the batches. */
     private void commitEarlyTrims(ControlLog log) {
         Map<Boolean, List<Payload.Trim>> bySeal = replica.earlyTrims().stream()
-                .collect(Collectors.partitioningBy(trim ->
-                        replica.state().partition(trim.partitionId()) instanceof Partition held
+                .collect(Collectors.partitioningBy(
+                        trim -> replica.state().partition(trim.partitionId()) instanceof Partition held
                                 && held.piece().sealed()));
         trimming = true;
         log.appendControl(new Payload.TrimSealed(bySeal.getOrDefault(true, List.of())));
-        log.appendControl(new Payload.Trims(bySeal.getOrDefault(false, List.of()))).thenRun(() -> trimming = false);
+        log.appendControl(new Payload.Trims(bySeal.getOrDefault(false, List.of())))
+                .thenRun(() -> trimming = false);
     }
 
     private void trim(List<TrimPoint> points, ControlLog log) {

@@ -70,7 +70,8 @@ public final class RetentionSchedule {
             case Payload.Trims(var trims) -> trims.forEach(trim -> onTrimmed(trim.partitionId()));
             case Payload.TrimHistory(var trims) -> trims.forEach(trim -> onTrimmed(trim.pieceId()));
             case Payload.OpenPartitions(var ids) -> ids.forEach(this::onOpened);
-            case Payload.ContinuePieces(var handoffs) -> handoffs.forEach(handoff -> onOpened(handoff.route().pieceId()));
+            case Payload.ContinuePieces(var handoffs) ->
+                handoffs.forEach(handoff -> onOpened(handoff.route().pieceId()));
             case Payload.DeletePartitions(var ids) -> ids.forEach(id -> laterPieces.remove((long) id));
             default -> {}
         }

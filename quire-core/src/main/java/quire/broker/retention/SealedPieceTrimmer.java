@@ -47,7 +47,8 @@ final class SealedPieceTrimmer {
                     && piece.piece().sealed()
                     && piece.nextOffset() == query.endOffset()) {
                 var limits = new RetentionLimits(query.maxAgeMillis(), query.keptBytes());
-                searches.add(new Search(query, piece, TrimPoint.by(journal.replica(), piece, query.offset(), limits, now)));
+                searches.add(
+                        new Search(query, piece, TrimPoint.by(journal.replica(), piece, query.offset(), limits, now)));
             }
         }
         if (!searches.isEmpty()) {
@@ -102,7 +103,8 @@ final class SealedPieceTrimmer {
         if (!dropped.isEmpty()) {
             log.appendControl(new Payload.DeletePartitions(dropped));
         }
-        // Even with no trims: its commit shows that this node still leads, so that a piece that is absent here is really gone.
+        // Even with no trims: its commit shows that this node still leads, so that a piece that is absent here is
+        // really gone.
         log.appendControl(new Payload.TrimSealed(trims)).thenAccept(outcome -> {
             if (outcome == Outcome.OK) {
                 network.send(from, new PiecesFreed(request.asker(), freed));

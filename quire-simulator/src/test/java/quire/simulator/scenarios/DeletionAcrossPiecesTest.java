@@ -6,23 +6,16 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.Outcome;
 import quire.model.AdminCommand;
-import quire.model.Quota;
 import quire.model.TenantCommand;
-import quire.model.Topic;
-import quire.protocol.MoveMessage;
 import quire.protocol.TrimMessage;
-import quire.simulator.Attempt;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
-import quire.simulator.SimulatedPartition;
 
 class DeletionAcrossPiecesTest extends MovedPartitionStory {
     private static final String SECRET = "a secret";
@@ -93,14 +86,18 @@ class DeletionAcrossPiecesTest extends MovedPartitionStory {
 
         assertThat(cluster.nodes()).allMatch(node -> node.filesHolding(SECRET).isEmpty());
         for (int journal : List.of(first, second, third)) {
-            assertThat(piecesIn(journal)).isEqualTo(others.stream().filter(other -> other.journal() == journal).count());
+            assertThat(piecesIn(journal))
+                    .isEqualTo(others.stream()
+                            .filter(other -> other.journal() == journal)
+                            .count());
         }
     }
 
     @Test
     void aLeaderThatLearnsOfTheDeletionFromASnapshotStillFindsItsSealedPiece() {
         spreadThirtyMessages();
-        Hold metadata = cluster.network().holdMetadataFor(cluster.node(row(second).leader()));
+        Hold metadata =
+                cluster.network().holdMetadataFor(cluster.node(row(second).leader()));
         cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
         cluster.compactControllers();
 

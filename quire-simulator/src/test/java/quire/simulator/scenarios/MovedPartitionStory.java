@@ -37,10 +37,12 @@ abstract class MovedPartitionStory {
     }
 
     private int journalAwayFrom(List<Integer> taken) {
-        List<Integer> nodes = taken.stream().flatMap(id -> row(id).replicas().stream()).toList();
+        List<Integer> nodes =
+                taken.stream().flatMap(id -> row(id).replicas().stream()).toList();
         return cluster.topology().journals().stream()
                 .filter(row -> taken.stream().noneMatch(id -> row(id).leader() == row.leader()))
-                .min(Comparator.comparingLong(row -> row.replicas().stream().filter(nodes::contains).count()))
+                .min(Comparator.comparingLong(
+                        row -> row.replicas().stream().filter(nodes::contains).count()))
                 .orElseThrow()
                 .id();
     }
@@ -81,7 +83,9 @@ abstract class MovedPartitionStory {
     }
 
     List<Integer> earlierPieces() {
-        return led().history(orders.route().pieceId()).stream().map(SealedPiece::number).toList();
+        return led().history(orders.route().pieceId()).stream()
+                .map(SealedPiece::number)
+                .toList();
     }
 
     long batchesIn(int journal) {

@@ -1,27 +1,18 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.Outcome;
-import quire.model.AdminCommand;
 import quire.model.Quota;
 import quire.model.TenantCommand;
-import quire.model.Topic;
 import quire.protocol.MoveMessage;
 import quire.protocol.TrimMessage;
-import quire.simulator.Attempt;
-import quire.simulator.SimulatedNetwork.Hold;
-import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 
 /** The tenant has thirty batches in three pieces, and writes to another partition, whose leader must ask about those. */
@@ -39,7 +30,9 @@ class QuotaAcrossPiecesTest extends MovedPartitionStory {
 
     /** A node that has never counted lets the first write in, and counts. */
     private Outcome secondWriteUnder(int batches, SimulatedPartition partition) {
-        cluster.administer(new TenantCommand.SetQuotas("acme", Map.of(Quota.STORED_BYTES, (long) batches * BATCH_BYTES)));
+        cluster.administer(
+                new TenantCommand.SetQuotas("acme", Map.of(Quota.STORED_BYTES, (long) batches * BATCH_BYTES)));
+        cluster.runFor(ofMillis(100));
         partition.produce("first").awaitOutcome();
         cluster.runFor(ofMillis(700));
         return partition.produce("second").awaitOutcome();

@@ -1,25 +1,19 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.Outcome;
-import quire.model.AdminCommand;
 import quire.model.Quota;
 import quire.model.TenantCommand;
 import quire.model.Topic;
-import quire.protocol.MoveMessage;
 import quire.protocol.TrimMessage;
-import quire.simulator.Attempt;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
@@ -56,7 +50,8 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         cluster.runFor(ofSeconds(2));
 
         assertThat(start()).isEqualTo(16);
-        assertThat(List.of(piecesIn(first), batchesIn(second), batchesIn(third))).containsExactly(0L, 4L, 10L);
+        assertThat(List.of(piecesIn(first), batchesIn(second), batchesIn(third)))
+                .containsExactly(0L, 4L, 10L);
 
         orders.fill(10);
         cluster.runFor(ofSeconds(3));
@@ -114,7 +109,8 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         cluster.runFor(ofSeconds(5));
 
         assertThat(start()).isEqualTo(30);
-        assertThat(List.of(batchesIn(first), piecesIn(second), batchesIn(third))).containsExactly(10L, 0L, 0L);
+        assertThat(List.of(batchesIn(first), piecesIn(second), batchesIn(third)))
+                .containsExactly(10L, 0L, 0L);
         assertThat(earlierPieces()).containsExactly(0);
 
         silence.close();
@@ -137,7 +133,8 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         cluster.runFor(ofSeconds(3));
 
         assertThat(earlierPieces()).containsExactly(1, 2);
-        assertThat(List.of(batchesIn(first), batchesIn(second), batchesIn(third))).containsExactly(0L, 6L, 10L);
+        assertThat(List.of(batchesIn(first), batchesIn(second), batchesIn(third)))
+                .containsExactly(0L, 6L, 10L);
         lost.deliver();
         cluster.runFor(ofSeconds(3));
         Hold any = hold(TrimMessage.class);
@@ -190,7 +187,8 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
 
     @Test
     void partitionsThatAreDueTogetherShareTheirMessages() {
-        List<SimulatedPartition> moved = others.stream().filter(other -> other.journal() == first).toList();
+        List<SimulatedPartition> moved =
+                others.stream().filter(other -> other.journal() == first).toList();
         for (SimulatedPartition partition : moved) {
             partition.fill(3);
             partition.moveTo(second);
@@ -214,7 +212,10 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
                 .findFirst()
                 .orElseThrow();
         orders.moveTo(second);
-        SimulatedPartition neighbour = others.stream().filter(other -> other.journal() == first).findFirst().orElseThrow();
+        SimulatedPartition neighbour = others.stream()
+                .filter(other -> other.journal() == first)
+                .findFirst()
+                .orElseThrow();
         full.fillDisk(2000);
         cluster.runFor(ofSeconds(1));
         neighbour.fill(20);
