@@ -28,8 +28,8 @@ import quire.model.Topology;
  */
 public final class JournalPool {
     private static final Logger LOG = LoggerFactory.getLogger(JournalPool.class);
-    static final int SETTLING_SECONDS = 3;
-    static final int PATIENCE_SECONDS = 20;
+    private static final int SETTLING_SECONDS = 5;
+    private static final int PATIENCE_SECONDS = 30;
 
     private record Planned(JournalKind kind, NodeInfo leader) {}
 

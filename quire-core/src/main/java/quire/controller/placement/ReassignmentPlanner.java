@@ -27,7 +27,7 @@ public final class ReassignmentPlanner {
     public void report(int node, NodeReport report) {
         policy.report(node, report);
         restorer.report(node, report);
-        mover.report(node, report);
+        mover.report(node, report.holed(), report.hasRoom());
     }
 
     /** Called about once a second. Returns the leaders to ask to step aside. */

@@ -22,6 +22,7 @@ final class ReplicaCountBalancer {
     private final Topology topology;
     private final JournalKind kind;
     private final ReplicaPlacer placer;
+ private final double meanLed;
     private final ToDoubleFunction<JournalRow> weights;
 
     /** How much more a node's replicas weigh than as many average ones. */
@@ -33,6 +34,7 @@ final class ReplicaCountBalancer {
         this.kind = kind;
         this.placer = placer;
         this.weights = weights;
+ this.meanLed = (double) topology.journals().stream().filter(row -> row.kind() == kind).count() / Math.max(1, JournalPool.workers(topology).size());
         for (JournalRow row : topology.journals()) {
             row.replicas().stream()
                     .filter(node -> node != row.leaving())
@@ -75,8 +77,8 @@ final class ReplicaCountBalancer {
     private boolean spreadsCoordinators(ReplicaMove move, NodeInfo target) {
         int source = move.source().id();
         boolean handsOver = source == move.row().leader();
-        return kind == JournalKind.GROUPS
-                && handsOver == (placer.ledBy(source, kind) >= placer.ledBy(target.id(), kind) + 2);
+        int led = placer.ledBy(target.id(), kind);
+        return kind == JournalKind.GROUPS && handsOver == (led < meanLed && placer.ledBy(source, kind) >= led + 2);
     }
 
     /** Unevenness of load, unsuitable partners, and a handover if the source leads. */

@@ -24,7 +24,6 @@ import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.protocol.ControlMessage.Yield;
-import quire.protocol.NodeReport;
 
 /**
  * Moves replicas off nodes that are gone or being decommissioned, and onto those that hold too few. A move adds the new replica first,
@@ -52,9 +51,10 @@ final class ReplicaMover {
         this.weights = weights;
     }
 
-    void report(int node, NodeReport report) {
-        damagedByNode.put(node, report.holed());
-        if (report.hasRoom()) {
+    /** @param damaged the journals of which it knows its replica to have holes */
+    void report(int node, List<Integer> damaged, boolean hasRoom) {
+        damagedByNode.put(node, damaged);
+        if (hasRoom) {
             full.remove(node);
         } else {
             full.add(node);
@@ -147,7 +147,11 @@ final class ReplicaMover {
                 }
             }
         }
-        noteSuccessors(pending.topology(), trusted, placer);
+        // More nodes may be on their way, and those that have come may need nothing once they have their own journals.
+        if (pool.isShort(pending.topology())) {
+ return;
+}
+        noteSuccessors(trusted, placer);
         for (JournalKind kind : BY_URGENCY) {
             evenCounts(kind, pending, trusted, placer, arriving);
         }
@@ -155,8 +159,8 @@ final class ReplicaMover {
     }
 
     /** A node that joins a cluster which was once larger gets no new journals, since there are enough. */
-    private void noteSuccessors(Topology topology, List<NodeInfo> trusted, ReplicaPlacer placer) {
-        if (pool.layout().followsNodes() && !pool.isShort(topology)) {
+    private void noteSuccessors(List<NodeInfo> trusted, ReplicaPlacer placer) {
+        if (pool.layout().followsNodes()) {
             int own = pool.layout().wanted(JournalKind.QUIET, 1, 0);
             trusted.stream()
                     .map(NodeInfo::id)
