@@ -38,7 +38,7 @@ final class ClusterCommand {
 
                     Examples:
                       quire cluster up
-                      JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set journals=300""")
+                      JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set replication.width=8""")
     static final class Up implements Callable<Integer> {
         @Option(
                 names = "--secure",

@@ -17,6 +17,7 @@ import quire.model.Topic;
  * small topic in one journal, with its tenant's other topics, and a large one in groups on different nodes.
  */
 public final class PartitionAssigner {
+    private final Catalog catalog;
     private final PendingCommit pending;
     private final JournalPool pool;
     private final int together;
@@ -25,6 +26,7 @@ public final class PartitionAssigner {
     private long partitionCount;
 
     public PartitionAssigner(Catalog catalog, PendingCommit pending, JournalPool pool) {
+        this.catalog = catalog;
         this.pending = pending;
         this.pool = pool;
         this.together = pool.layout().partitionsTogether();
@@ -105,7 +107,7 @@ public final class PartitionAssigner {
     }
 
     private int homeOf(Topic topic, int index) {
-        return topic.birthJournal(index);
+        return catalog.routeOf(topic, index).home();
     }
 
     /** In groups of equal size, to the emptiest journals, and to each leader once before any twice. */

@@ -22,7 +22,7 @@ final class ReplicaCountBalancer {
     private final Topology topology;
     private final JournalKind kind;
     private final ReplicaPlacer placer;
- private final double meanLed;
+    private final double meanLed;
     private final ToDoubleFunction<JournalRow> weights;
 
     /** How much more a node's replicas weigh than as many average ones. */
@@ -34,7 +34,10 @@ final class ReplicaCountBalancer {
         this.kind = kind;
         this.placer = placer;
         this.weights = weights;
- this.meanLed = (double) topology.journals().stream().filter(row -> row.kind() == kind).count() / Math.max(1, JournalPool.workers(topology).size());
+        this.meanLed = (double) topology.journals().stream()
+                        .filter(row -> row.kind() == kind)
+                        .count()
+                / Math.max(1, JournalPool.workers(topology).size());
         for (JournalRow row : topology.journals()) {
             row.replicas().stream()
                     .filter(node -> node != row.leaving())
@@ -49,9 +52,9 @@ final class ReplicaCountBalancer {
                 .flatMap(row -> movesOf(row, target))
                 .min(Comparator.comparingLong((ReplicaMove move) ->
                                 ReplicaPlacer.bunching(move.row(), move.source(), target, topology))
+                        .thenComparing(move -> !spreadsCoordinators(move, target))
                         .thenComparingInt(
                                 move -> -placer.replicasOn(move.source().id(), kind))
-                        .thenComparing(move -> !spreadsCoordinators(move, target))
                         .thenComparingDouble(move -> drawbacks(move, target))
                         .thenComparingInt(
                                 move -> HashCommon.murmurHash3(31 * move.row().id() + target.id())));

@@ -149,8 +149,8 @@ final class ReplicaMover {
         }
         // More nodes may be on their way, and those that have come may need nothing once they have their own journals.
         if (pool.isShort(pending.topology())) {
- return;
-}
+            return;
+        }
         noteSuccessors(trusted, placer);
         for (JournalKind kind : BY_URGENCY) {
             evenCounts(kind, pending, trusted, placer, arriving);

@@ -33,7 +33,11 @@ class BornTogetherTest {
     BornTogetherTest() {
         apply(IntStream.rangeClosed(1, NODES)
                 .<Change>mapToObj(id -> new Change.PutNode(new NodeInfo(
-                        new Member(id, 1, 1), new Address("host", id), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)))
+                        new Member(id, 1, 1),
+                        new Address("host", id),
+                        "",
+                        NodeInfo.Liveness.LIVE,
+                        NodeInfo.Duty.NORMAL)))
                 .toList());
     }
 
@@ -46,9 +50,10 @@ class BornTogetherTest {
             assertThat(partitionsByLeader()).hasSize(NODES).containsOnly(5L * (round + 1));
         }
         assertThat(state.catalog().topics())
-                .allSatisfy(topic -> assertThat(journalsOf(topic.name()).stream().distinct())
-                        .singleElement()
-                        .matches(row -> row.kind() == JournalKind.QUIET));
+                .allSatisfy(
+                        topic -> assertThat(journalsOf(topic.name()).stream().distinct())
+                                .singleElement()
+                                .matches(row -> row.kind() == JournalKind.QUIET));
     }
 
     @Test
@@ -72,8 +77,7 @@ class BornTogetherTest {
         commit(editor -> IntStream.range(0, 1000).forEach(i -> create(editor, "acme.q" + i, 2)));
         IntStream.range(1000, 1200).forEach(i -> commit(editor -> create(editor, "acme.q" + i, 1)));
 
-        assertThat(state.topology().journals())
-                .allMatch(row -> state.catalog().partitionsIn(row.id()) <= 64);
+        assertThat(state.topology().journals()).allMatch(row -> state.catalog().partitionsIn(row.id()) <= 64);
     }
 
     @Test
@@ -161,7 +165,7 @@ class BornTogetherTest {
     private List<JournalRow> journalsOf(String name) {
         Topic topic = topic(name);
         return IntStream.range(0, topic.partitionCount())
-                .mapToObj(index -> state.topology().journal(topic.journalOf(index)))
+                .mapToObj(index -> state.topology().journal(topic.birthJournal(index)))
                 .toList();
     }
 

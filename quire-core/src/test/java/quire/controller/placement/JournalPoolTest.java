@@ -82,7 +82,7 @@ class JournalPoolTest {
         assertAllAre(model.led(QUIET), 10);
         assertAllAre(model.led(HOT), 5);
         assertAllAre(model.held(model.journals(GROUPS)), 3);
-        assertThat(model.led(GROUPS).getMax()).isLessThanOrEqualTo(secondsApart == 0 ? 1 : 2);
+        assertThat(model.led(GROUPS).getMax()).isLessThanOrEqualTo(racks == 0 && secondsApart == 0 ? 1 : 2);
         assertThat(model.copied).allMatch(row -> row.kind() == GROUPS);
         assertThat(model.journals()).allMatch(row -> racks == 0 || model.racksOf(row) == 3);
     }

@@ -151,8 +151,8 @@ final class PoolModel {
     }
 
     IntSummaryStatistics led(JournalKind kind) {
-        return overWorkers(node ->
-                (int) journals(kind).stream().filter(row -> row.leader() == node).count());
+        return overWorkers(node -> (int)
+                journals(kind).stream().filter(row -> row.leader() == node).count());
     }
 
     IntSummaryStatistics held(List<JournalRow> rows) {

@@ -35,7 +35,6 @@ public final class Recorder implements AutoCloseable {
     private static final int HOT_MESSAGE_BYTES = 2048;
     private static final int PARTITIONS_PER_CLIENT = 2500;
     private static final int PROBED_PER_NODE = 8;
-    private static final int GROUP_PARTITIONS = 10;
 
     private final Session session;
     private final Admin admin;
@@ -213,7 +212,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     private List<TopicPartition> groupPartitions() {
-        return topics.steady.subList(0, Math.min(topics.steady.size(), GROUP_PARTITIONS));
+        return topics.steady.subList(0, Math.min(topics.steady.size(), Topics.GROUP_PARTITIONS));
     }
 
     /** Each question has its own connection, so that one that hangs doesn't hold up the others. */

@@ -17,8 +17,11 @@ import quire.system.history.Event.TopicCreated;
 
 /** The recording's topics: quiet ones kept long, hot ones kept seconds, and new ones made while faults strike. */
 final class Topics {
+    /** How many of the first steady partitions the consumer groups read. */
+    static final int GROUP_PARTITIONS = 10;
+
     private static final int PARTITIONS_PER_TOPIC = 5;
-    private static final int HOT_TOPICS = 2;
+    private static final int HOT_TOPICS = 10;
     private static final int TOPICS_PER_REQUEST = 500;
 
     private final Session session;
@@ -38,8 +41,25 @@ final class Topics {
         this.session = session;
         this.admin = admin;
         quietRetentionMillis = workload.quietRetentionMillis;
-        quiet = create("quiet", Math.ceilDiv(workload.partitions, PARTITIONS_PER_TOPIC), quietRetentionMillis);
-        hot = create("hot", HOT_TOPICS, workload.hotRetentionMillis);
+        // A topic's partitions are born in one journal, and every journal should have one whose stalls are timed.
+        int together = Math.min(workload.partitions, GROUP_PARTITIONS);
+        int apart = Math.max(0, Math.min(workload.partitions, workload.steadyPartitions) - together);
+        int rest = workload.partitions - together - apart;
+        quiet = Stream.of(
+                        create(
+                                "quiet",
+                                Math.ceilDiv(together, PARTITIONS_PER_TOPIC),
+                                PARTITIONS_PER_TOPIC,
+                                quietRetentionMillis),
+                        create("apart", apart, 1, quietRetentionMillis),
+                        create(
+                                "swept",
+                                Math.ceilDiv(rest, PARTITIONS_PER_TOPIC),
+                                PARTITIONS_PER_TOPIC,
+                                quietRetentionMillis))
+                .flatMap(List::stream)
+                .toList();
+        hot = create("hot", HOT_TOPICS, 1, workload.hotRetentionMillis);
         steady = quiet.subList(0, Math.min(quiet.size(), workload.steadyPartitions));
     }
 
@@ -78,11 +98,11 @@ final class Topics {
         return new NewTopic(name, partitions, (short) 3).configs(Map.of("retention.ms", "" + retentionMillis));
     }
 
-    private List<TopicPartition> create(String tenantPrefix, int count, long retentionMillis) {
+    private List<TopicPartition> create(String tenantPrefix, int count, int size, long retentionMillis) {
         List<TopicPartition> partitions = new ArrayList<>();
         for (int first = 0; first < count; first += TOPICS_PER_REQUEST) {
             List<NewTopic> topics = IntStream.range(first, Math.min(count, first + TOPICS_PER_REQUEST))
-                    .mapToObj(i -> topic(tenantPrefix + i + "." + run, PARTITIONS_PER_TOPIC, retentionMillis))
+                    .mapToObj(i -> topic(tenantPrefix + i + "." + run, size, retentionMillis))
                     .toList();
             admin.createTopics(topics)
                     .all()
@@ -90,10 +110,8 @@ final class Topics {
                     .toCompletableFuture()
                     .join();
             for (NewTopic topic : topics) {
-                session.history.add(
-                        new TopicCreated(session.now(), topic.name(), PARTITIONS_PER_TOPIC, retentionMillis));
-                IntStream.range(0, PARTITIONS_PER_TOPIC)
-                        .forEach(i -> partitions.add(new TopicPartition(topic.name(), i)));
+                session.history.add(new TopicCreated(session.now(), topic.name(), size, retentionMillis));
+                IntStream.range(0, size).forEach(i -> partitions.add(new TopicPartition(topic.name(), i)));
             }
         }
         return List.copyOf(partitions);

@@ -1,0 +1,64 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+import quire.model.Topic;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+
+class PoolTest {
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(3).pool(2, 1).start();
+
+    @Test
+    void newNodesGetJournalsFromWhicheverControllerLeadsAndNoTenantsHistoryIsCopied() {
+        List<SimulatedPartition> shards = cluster.createTopic(Topic.GROUPS, 2, Map.of());
+        var committed = shards.stream().map(shard -> shard.fill(3)).toList();
+        cluster.createPartition("acme.old").fill(3);
+        List<List<Integer>> replicas =
+                tenantsJournals().map(JournalRow::replicas).toList();
+
+        List<SimulatedNode> added = Stream.generate(cluster::addNode).limit(3).toList();
+        cluster.runFor(ofSeconds(2));
+        cluster.deposeController();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(tenantsJournals().map(JournalRow::replicas)).hasSize(18).containsSequence(replicas);
+        assertThat(added).allMatch(node -> node.replicasHeld() == 9 + 1);
+        assertThat(shards).map(SimulatedPartition::consumeAll).isEqualTo(committed);
+        SimulatedPartition fresh = cluster.createPartition("other.new");
+        assertThat(fresh.fill(3)).isEqualTo(fresh.consumeAll());
+    }
+
+    @Test
+    void aTopicIsBornWhereItsTenantLivesNowButNeverInAHotJournal() {
+        SimulatedPartition first = cluster.createPartition("acme.first");
+        int home = another(JournalKind.QUIET, first);
+        cluster.healAndSettle();
+
+        first.moveTo(home);
+        first.moveTo(another(JournalKind.HOT, first));
+
+        assertThat(cluster.createPartition("acme.second").journal()).isEqualTo(home);
+    }
+
+    private int another(JournalKind kind, SimulatedPartition partition) {
+        return tenantsJournals()
+                .filter(row -> row.kind() == kind && row.id() != partition.journal())
+                .toList()
+                .getLast()
+                .id();
+    }
+
+    private Stream<JournalRow> tenantsJournals() {
+        return cluster.topology().journals().stream().filter(row -> row.kind() != JournalKind.GROUPS);
+    }
+}
