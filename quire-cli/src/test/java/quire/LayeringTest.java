@@ -92,7 +92,8 @@ class LayeringTest {
         brokerPartMayUseOnly("move", "replica");
         brokerPartMayUseOnly("link", "status");
         brokerPartMayUseOnly("metadata", "link", "scheduling", "status");
-        brokerPartMayUseOnly("read", "replica", "retention", "scheduling");
+        brokerPartMayUseOnly("history", "scheduling");
+        brokerPartMayUseOnly("read", "history", "replica", "retention", "scheduling");
         brokerPartMayUseOnly("admission", "replica", "capacity", "scheduling", "status");
         brokerPartMayUseOnly("catchup", "replica", "retention", "link", "scheduling", "status");
         brokerPartMayUseOnly("journal", "admission", "catchup", "move", "retention", "replica", "scheduling", "status");

@@ -70,7 +70,8 @@ public interface LedJournal {
 
     /**
      * Whole batches from disk, on the reader threads, which tenants share fairly. Empty if the offset isn't retained. Fails
-     * if the data is damaged here; it is being repaired, so the client should retry. Cancelling it spares the read.
+     * if the data is damaged here, or lies in an earlier piece that no replica can serve just now, so the client should
+     * retry. It ends where a piece does. Cancelling it spares the read.
      */
     CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes);
 

@@ -299,6 +299,10 @@ public final class Messages {
                     (m, out) -> out.int32(m.journal()).structs(m.pieces(), ListedPiece::write),
                     in -> new PiecesFreed(in.int32(), in.structs(ListedPiece::read)));
 
+    static {
+        HistoryKinds.addTo(KINDS);
+    }
+
     private Messages() {}
 
     public static void write(Message message, ByteWriter out) {

@@ -1,8 +1,11 @@
 package quire.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quire.model.CommittedBatch;
 import quire.partition.Partition;
 
 /** Reads what one replica still has in memory, on any thread and without blocking. */
@@ -30,6 +33,36 @@ record FreshReader(Holdings replica, StoreParts parts) {
             copied += 2;
         }
         return copied == 0 ? null : out.flip();
+    }
+
+    List<CommittedBatch> batches(long partitionId, long offset, int maxBytes) {
+        int count = locate(partitionId, offset, maxBytes).length / 2;
+        RecentBatches recent = replica.memtable().recent(partitionId);
+        List<CommittedBatch> batches = new ArrayList<>(count);
+        for (long next = offset; recent != null && batches.size() < count; ) {
+            IndexEntry entry = recent.first(Probe.from(replica.key(), partitionId, next));
+            if (entry == null || entry.baseOffset() > next) {
+                break;
+            }
+            ByteBuffer bytes = ByteBuffer.allocate(entry.sizeBytes());
+            if (!parts.cache().copy(entry.address() + LogRecord.BATCH_HEADER_BYTES, entry.sizeBytes(), bytes)) {
+                break;
+            }
+            batches.add(new CommittedBatch(
+                    partitionId, entry.timeMillis(), entry.info().bytesBefore(), bytes.array()));
+            next = entry.endOffset();
+        }
+        return batches;
+    }
+
+    @Nullable
+    BatchInfo batchAtByte(long partitionId, long bytesBefore) {
+        Probe probe = new Probe(replica.key(), partitionId, 0, Probe.ANY, bytesBefore, Probe.ANY, Probe.ANY);
+        return replica.memtable().recent(partitionId) instanceof RecentBatches recent
+                        && recent.first(probe) instanceof IndexEntry entry
+                        && entry.info().bytesBefore() <= bytesBefore
+                ? entry.info()
+                : null;
     }
 
     /** Epochs only rise along a partition, so two neighbours are proof enough. */

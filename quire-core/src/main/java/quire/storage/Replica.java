@@ -39,6 +39,13 @@ public interface Replica extends JournalLog {
     @Nullable
     ByteBuffer readFresh(long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator);
 
+    /** Like {@link #read}, but from memory only, so it never blocks. Empty if the first batch isn't there. */
+    List<CommittedBatch> freshBatches(long partitionId, long offset, int maxBytes);
+
+    /** The batch that holds a partition's byte after so many others, or null unless memory can tell. Never blocks. */
+    @Nullable
+    BatchInfo freshBatchAtByte(long partitionId, long bytesBefore);
+
     /** Whether {@link #readFresh} would find this offset just now. Any thread may call it. */
     boolean isFresh(long partitionId, long offset);
 

@@ -236,6 +236,16 @@ final class StoredReplica implements Replica {
     }
 
     @Override
+    public List<CommittedBatch> freshBatches(long partitionId, long offset, int maxBytes) {
+        return fresh.batches(partitionId, offset, maxBytes);
+    }
+
+    @Override
+    public @Nullable BatchInfo freshBatchAtByte(long partitionId, long bytesBefore) {
+        return fresh.batchAtByte(partitionId, bytesBefore);
+    }
+
+    @Override
     public boolean isFresh(long partitionId, long offset) {
         return fresh.has(partitionId, offset);
     }

@@ -84,6 +84,7 @@ final class Samples {
             return Stream.<Class<?>>of(
                             ReplicationMessage.class,
                             CopyMessage.class,
+                            HistoryMessage.class,
                             StoredBytesMessage.class,
                             TrimMessage.class,
                             ControlMessage.class)

@@ -18,6 +18,8 @@ import quire.broker.admission.ProducedBatch;
 import quire.broker.admission.SpaceAdmission;
 import quire.broker.admission.WritePathFactory;
 import quire.broker.catchup.CatchUpBudget;
+import quire.broker.history.HistoryReader;
+import quire.broker.history.LocalPieces;
 import quire.broker.journal.BrokerListeners;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
@@ -50,6 +52,7 @@ import quire.model.Topology;
 import quire.partition.JournalState;
 import quire.protocol.ControlMessage;
 import quire.protocol.CopyMessage;
+import quire.protocol.HistoryMessage;
 import quire.protocol.MoveMessage;
 import quire.protocol.ReplicationMessage;
 import quire.protocol.StoredBytesMessage;
@@ -75,6 +78,8 @@ public final class Engine implements Broker {
     private final InFlightWindow window;
     private final SpaceAdmission spaceAdmission;
     private final BacklogReads backlogReads;
+    private final LocalPieces localPieces = new LocalPieces();
+    private final HistoryReader history;
     private final CatchUpBudget catchUpBudget;
     private final HostedJournals journals;
     private final WriteDispatcher writes;
@@ -102,11 +107,13 @@ public final class Engine implements Broker {
         window = new InFlightWindow(config.windowBytes());
         spaceAdmission = new SpaceAdmission(cluster, this::stateIfInSync, messenger, messenger::nextRequestId);
         backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
+        history = new HistoryReader(
+                nodeId(), host, localPieces, backlogReads, cluster::topology, messenger::nextRequestId);
         catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         var writePaths = new WritePathFactory(
                 window, spaceAdmission, catalog, store::isBacklogged, host, telemetry, backlogReads::acknowledged);
-        var leaders =
-                new LeaderRoleAssembler(messenger, host, writePaths, backlogReads, delays, telemetry, led, listeners);
+        var leaders = new LeaderRoleAssembler(
+                messenger, host, writePaths, backlogReads, history, delays, telemetry, led, listeners);
         var assembler = new JournalAssembler(
                 config,
                 host,
@@ -167,12 +174,16 @@ public final class Engine implements Broker {
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
             case MoveMessage move -> withJournal(move.journal(), journal -> journal.receive(from, move));
             case TrimMessage trim -> withJournal(trim.journal(), journal -> journal.receive(from, trim));
+            case HistoryMessage query -> history.receive(from.node(), query);
             case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
             case ControlMessage.Yield request ->
                 withJournal(request.journal(), journal -> journal.roles().onYield(request));
             case ControlMessage.Knock(boolean answer)
             when !answer -> messenger.send(from.node(), new ControlMessage.Knock(true));
-            case ControlMessage.Knock _ -> suspects.onAnswer(from);
+            case ControlMessage.Knock _ -> {
+                suspects.onAnswer(from);
+                history.onKnockAnswered(from.node());
+            }
             default -> controller.receive(from, message, status.space());
         }
         scheduler.schedule();
@@ -214,6 +225,7 @@ public final class Engine implements Broker {
             } else {
                 journals.leaveAll();
             }
+            localPieces.update(journals.all().stream().map(HostedJournal::row).toList(), store::replica);
             if (status.state() == ServingState.STARTING) {
                 contact.onRegistered();
             } else {
@@ -238,6 +250,7 @@ public final class Engine implements Broker {
         producerIds.tick();
         catchUpBudget.tick(store.unflushedBytes());
         backlogReads.tick();
+        history.tick();
         window.tick();
         spaceAdmission.tick();
         journals.all().forEach(HostedJournal::tick);

@@ -4,11 +4,13 @@ import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.admission.WritePathFactory;
 import quire.broker.admission.WriteRefusals;
+import quire.broker.history.HistoryReader;
 import quire.broker.journal.LeaderRole;
 import quire.broker.journal.LeaderRoleFactory;
 import quire.broker.journal.LedJournals;
 import quire.broker.read.BacklogReads;
 import quire.broker.read.LeaderView;
+import quire.broker.read.PartitionReads;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.HistoryDeletions;
@@ -25,6 +27,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
     private final Host host;
     private final WritePathFactory writePaths;
     private final BacklogReads backlogReads;
+    private final HistoryReader history;
     private final FollowerDelays followerDelays;
     private final Telemetry telemetry;
     private final LedJournals led;
@@ -35,6 +38,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
             Host host,
             WritePathFactory writePaths,
             BacklogReads backlogReads,
+            HistoryReader history,
             FollowerDelays followerDelays,
             Telemetry telemetry,
             LedJournals led,
@@ -43,6 +47,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         this.host = host;
         this.writePaths = writePaths;
         this.backlogReads = backlogReads;
+        this.history = history;
         this.followerDelays = followerDelays;
         this.telemetry = telemetry;
         this.led = led;
@@ -55,8 +60,10 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         var leader =
                 new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
         var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), settleSoon);
+        var reads = new PartitionReads(journal.replica(), backlogReads, history);
         var deletions = new HistoryDeletions(journal, log, surroundings);
-        var view = new LeaderView(log, deletions, journal.replica(), journal.clock(), backlogReads, host.engine());
+        var view =
+                new LeaderView(log, deletions, journal.replica(), journal.clock(), reads, backlogReads, host.engine());
         var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);
         return new LeaderRole(
                 journal,

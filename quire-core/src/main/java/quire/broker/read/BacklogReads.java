@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import quire.broker.history.ReadScheduler;
 import quire.broker.scheduling.FairQueue;
 import quire.model.CommittedBatch;
 
@@ -18,13 +19,9 @@ import quire.model.CommittedBatch;
  * for, and those of {@link LightReaders}, needn't wait for the pace. A read whose future has been cancelled is skipped.
  * Any thread may call it, but for the two methods that say otherwise.
  */
-public final class BacklogReads {
+public final class BacklogReads implements ReadScheduler {
     /** Enough for every reader thread. The rest wait here, where tenants take turns, and not in the threads' queue. */
     private static final int AT_ONCE_ON_CREDIT = 4;
-
-    interface Read<T> {
-        T run() throws IOException;
-    }
 
     /** @param bytesEver all that the partition has been sent so far */
     record Consumer(long partitionId, long offset, LongSupplier bytesEver) {}
@@ -72,7 +69,7 @@ public final class BacklogReads {
     private final FairQueue<Waiting> waiting = new FairQueue<>();
     private final Set<Fetch> unstarted = new LinkedHashSet<>();
     private final CatchUpReadCredits credits = new CatchUpReadCredits();
-    private final FairQueue<Fetch> earned = new FairQueue<>();
+    private final FairQueue<Runnable> earned = new FairQueue<>();
 
     /** A credit is reduced only when its read is done, so until then it must not pay for another. */
     private final Set<Position> creditsInUse = new HashSet<>();
@@ -90,10 +87,21 @@ public final class BacklogReads {
         this.pace = new BacklogPace(nanos.getAsLong());
     }
 
+    @Override
     public <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read) {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
             waiting.add(tenant, new Waiting(tenant, result, () -> complete(result, read), null), cost);
+        }
+        dispatch();
+        return result;
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submitOnCredit(String tenant, int cost, Read<T> read) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        synchronized (this) {
+            earned.add(tenant, () -> complete(result, read), cost);
         }
         dispatch();
         return result;
@@ -119,12 +127,12 @@ public final class BacklogReads {
     private boolean tryOnCredit(Fetch fetch) {
         boolean granted = hasEarned(fetch.consumer) && creditsInUse.add(fetch.position());
         if (granted) {
-            earned.add(fetch.tenant, fetch, fetch.cost);
+            earned.add(fetch.tenant, () -> spendCredit(fetch), fetch.cost);
         }
         return granted;
     }
 
-    private synchronized void noteProgress(Consumer consumer, List<CommittedBatch> batches, boolean isOnCredit) {
+    synchronized void noteProgress(Consumer consumer, List<CommittedBatch> batches, boolean isOnCredit) {
         CommittedBatch last = batches.getLast();
         long bytes =
                 last.bytesBefore() + last.bytes().length - batches.getFirst().bytesBefore();
@@ -169,9 +177,11 @@ public final class BacklogReads {
     }
 
     private synchronized @Nullable Runnable takeNext() {
-        if (runningOnCredit < AT_ONCE_ON_CREDIT && !earned.isEmpty() && earned.poll(_ -> true) instanceof Fetch fetch) {
+        if (runningOnCredit < AT_ONCE_ON_CREDIT
+                && !earned.isEmpty()
+                && earned.poll(_ -> true) instanceof Runnable read) {
             runningOnCredit++;
-            return () -> runOnCredit(fetch);
+            return () -> runOnCredit(read);
         }
         while (!waiting.isEmpty() && pace.mayStart(nanos.getAsLong())) {
             if (waiting.poll(_ -> true) instanceof Waiting next && claim(next)) {
@@ -196,10 +206,16 @@ public final class BacklogReads {
         return (next.fetch == null || unstarted.remove(next.fetch)) && !next.result.isDone();
     }
 
-    private void runOnCredit(Fetch fetch) {
+    private void spendCredit(Fetch fetch) {
         fetch.run(true);
         synchronized (this) {
             creditsInUse.remove(fetch.position());
+        }
+    }
+
+    private void runOnCredit(Runnable read) {
+        read.run();
+        synchronized (this) {
             runningOnCredit--;
         }
         dispatch();

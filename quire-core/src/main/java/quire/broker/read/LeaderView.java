@@ -1,6 +1,7 @@
 package quire.broker.read;
 
-import java.io.IOException;
+import static quire.broker.history.ReadScheduler.READ_COST;
+
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,6 @@ import quire.broker.retention.HistoryDeletions;
 import quire.broker.retention.TrimPoint;
 import quire.model.CommittedBatch;
 import quire.model.Headroom;
-import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Route;
 import quire.model.SealedPiece;
@@ -31,12 +31,10 @@ import quire.storage.Replica;
  * the reader threads, and goes to the engine thread for all else.
  */
 public final class LeaderView implements LedJournal {
-    /** What a read from disk costs besides its bytes. */
-    private static final int READ_COST = 16 << 10;
-
     private final LeaderLog log;
     private final HistoryDeletions deletions;
     private final Replica replica;
+    private final PartitionReads reads;
     private final BacklogReads backlogReads;
     private final Executor engine;
     /** Only followers set their clocks, so this keeps step with the original, and any thread may read it. */
@@ -47,11 +45,13 @@ public final class LeaderView implements LedJournal {
             HistoryDeletions deletions,
             Replica replica,
             JournalClock clock,
+            PartitionReads reads,
             BacklogReads backlogReads,
             Executor engine) {
         this.log = log;
         this.deletions = deletions;
         this.replica = replica;
+        this.reads = reads;
         this.backlogReads = backlogReads;
         this.engine = engine;
         this.clock = clock.copy();
@@ -121,72 +121,32 @@ public final class LeaderView implements LedJournal {
 
     @Override
     public @Nullable ByteBuffer readFresh(long pieceId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
-        return replica.readFresh(pieceId, offset, maxBytes, allocator);
+        return reads.readFresh(pieceId, offset, maxBytes, allocator);
     }
 
     @Override
     public boolean isFresh(long pieceId, long offset) {
-        return replica.isFresh(pieceId, offset);
+        return reads.isFresh(pieceId, offset);
     }
 
     @Override
     public CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes) {
-        long id = route.pieceId();
-        int cost = READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retainedBytes(id));
-        return backlogReads.fetch(
-                topic.tenant(),
-                cost,
-                consumerAt(id, offset),
-                () -> replica.read(new OffsetRange(id, offset, nextOffset(id)), maxBytes));
+        return reads.read(topic.tenant(), route.pieceId(), offset, maxBytes);
     }
 
     @Override
     public boolean isReadUrgent(long pieceId, long offset) {
-        return backlogReads.hasEarned(consumerAt(pieceId, offset));
-    }
-
-    private BacklogReads.Consumer consumerAt(long pieceId, long offset) {
-        return new BacklogReads.Consumer(
-                pieceId,
-                offset,
-                () -> replica.state().partition(pieceId) instanceof Partition held ? held.bytesEver() : 0);
+        return reads.isUrgent(pieceId, offset);
     }
 
     @Override
     public CompletableFuture<Optional<BatchInfo>> findTimestamp(Topic topic, Route route, long offset, long timestamp) {
-        return backlogReads.submit(
-                topic.tenant(),
-                READ_COST,
-                () -> Optional.ofNullable(replica.firstBatchWithTimestamp(route.pieceId(), offset, timestamp)));
+        return reads.findTimestamp(topic.tenant(), route.pieceId(), offset, timestamp);
     }
 
     @Override
     public CompletableFuture<EpochEnd> findEpochEnd(Topic topic, Route route, int epoch) {
-        long id = route.pieceId();
-        // The end is read first, so that no batch before it can be of a later epoch than the partition shows.
-        long end = nextOffset(id);
-        Partition held = replica.state().partition(id);
-        if (held == null || held.startOffset() >= end || epoch == route.clientEpoch(epoch())) {
-            return CompletableFuture.completedFuture(new EpochEnd(epoch, end));
-        }
-        int last = held.lastEpoch();
-        if (last <= epoch) {
-            return CompletableFuture.completedFuture(new EpochEnd(last, end));
-        }
-        // Every busy partition's consumers ask just after a failover, when reads from disk are being held back.
-        if (replica.freshBatchBeforeLaterEpoch(id, epoch) instanceof BatchInfo batch) {
-            return CompletableFuture.completedFuture(
-                    new EpochEnd(batch.epoch(), batch.baseOffset() + batch.recordCount()));
-        }
-        return backlogReads.submit(topic.tenant(), READ_COST, () -> searchEpochEnd(id, epoch));
-    }
-
-    private EpochEnd searchEpochEnd(long pieceId, int epoch) throws IOException {
-        long end = nextOffset(pieceId);
-        BatchInfo later = replica.firstBatchAfterEpoch(pieceId, epoch);
-        long offset = Math.max(replica.startOffset(pieceId), later == null ? end : later.baseOffset());
-        BatchInfo before = replica.firstBatchAfter(pieceId, offset - 1, Long.MIN_VALUE, 0);
-        return new EpochEnd(before == null ? epoch : Math.min(epoch, before.epoch()), offset);
+        return reads.findEpochEnd(topic.tenant(), route.pieceId(), epoch, route.clientEpoch(epoch()));
     }
 
     @Override

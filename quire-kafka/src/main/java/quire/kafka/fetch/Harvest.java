@@ -52,6 +52,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
     private boolean outOfMemory;
     private boolean readsCancelled;
     private boolean usedDisk;
+    private boolean anyReadFailed;
     private @Nullable ByteBuf lent;
 
     Harvest(Loop loop, ReplyMemory memory, int clientLimitBytes) {
@@ -66,7 +67,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
 
     /** Waiting would add nothing, or would keep memory that others need. */
     boolean shouldNotWait() {
-        return leftSomeBehind || (sizeBytes > 0 && memory.isScarce());
+        return sizeBytes > 0 ? leftSomeBehind || memory.isScarce() : leftSomeBehind && !anyReadFailed;
     }
 
     /** There are records to send, but no memory for any of them. */
@@ -184,8 +185,9 @@ final class Harvest implements IntFunction<ByteBuffer> {
 
     private void accept(Portion portion, @Nullable List<CommittedBatch> batches) {
         if (batches == null) {
-            // Damage here is being mended. Clients retry after this error, and keep their place.
+            // Damage is being mended, or an earlier piece is out of reach. Clients retry, and keep their place.
             portion.error = Errors.KAFKA_STORAGE_ERROR;
+            anyReadFailed = true;
             portion.discardRecords();
         } else if (batches.isEmpty()) {
             // Trimmed meanwhile. The client's next fetch is told so.

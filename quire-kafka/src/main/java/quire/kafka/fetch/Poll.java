@@ -1,5 +1,6 @@
 package quire.kafka.fetch;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,6 +25,8 @@ final class Poll implements Runnable {
      * with all the rest of a crowd, their retries would swamp the node.
      */
     private static final int STARVED_MILLIS = 1000;
+
+    private static final int FAILED_READ_MILLIS = 100;
 
     private enum State {
         LOOKING,
@@ -124,7 +127,7 @@ final class Poll implements Runnable {
         } else if (draft.hasDoubts()) {
             await(draft.askAboutDoubts(loop), loop, draft::settleDoubts);
         } else if (harvest.needsDisk()) {
-            await(harvest.readFromDisk(), loop::executeBulk, reads -> due |= harvest.accept(reads));
+            await(harvest.readFromDisk(), loop::executeBulk, this::acceptReads);
         } else if (harvest.isStarved() && !due) {
             waitForMemory();
         } else if (due || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
@@ -134,6 +137,16 @@ final class Poll implements Runnable {
                 setDeadline(draft.hasEarlyCursors() ? Math.min(maxWaitMillis, Draft.EARLY_MILLIS) : maxWaitMillis);
             }
             become(State.PARKED);
+        }
+    }
+
+    /**
+     * The Java consumer fetches again at once after a failed read, so the error waits a little. Other partitions' records
+     * don't wait, and take it with them.
+     */
+    private void acceptReads(List<Harvest.DiskRead> reads) {
+        if (harvest.accept(reads)) {
+            setDeadline(Math.min(maxWaitMillis, FAILED_READ_MILLIS));
         }
     }
 

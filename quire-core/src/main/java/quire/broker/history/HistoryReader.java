@@ -1,0 +1,137 @@
+package quire.broker.history;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quire.broker.EpochEnd;
+import quire.broker.Host;
+import quire.model.CommittedBatch;
+import quire.model.JournalRow;
+import quire.model.PieceIds;
+import quire.model.SealedPiece;
+import quire.model.Topology;
+import quire.protocol.ControlMessage;
+import quire.protocol.HistoryMessage;
+import quire.protocol.HistoryMessage.CancelQuery;
+import quire.protocol.HistoryMessage.EpochFound;
+import quire.protocol.HistoryMessage.FindEpoch;
+import quire.protocol.HistoryMessage.FindTime;
+import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceQuery;
+import quire.protocol.HistoryMessage.PieceRef;
+import quire.protocol.HistoryMessage.TimeFound;
+import quire.storage.BatchInfo;
+import quire.storage.Replica;
+
+/**
+ * This node's part in reading sealed pieces: for the partitions that it leads, and for other nodes' leaders.
+ *
+ * <p>Any thread may ask about a piece, by its row and the id of any piece of the same partition. The result fails if no
+ * replica can answer, which never means that the messages are gone: only the open piece knows that. Cancelling it spares
+ * the read.
+ */
+public final class HistoryReader {
+    private final LocalPieces local;
+    private final Supplier<Topology> topology;
+    private final Executor engine;
+    private final ReplicaSelector selector;
+    private final PieceClient client;
+    private final ReadAhead readAhead;
+    private final PieceServer server;
+
+    /** @param topology any thread may call it */
+    public HistoryReader(
+            int self, Host host, LocalPieces local, ReadScheduler disk, Supplier<Topology> topology, LongSupplier ids) {
+        this.local = local;
+        this.topology = topology;
+        this.engine = host.engine();
+        this.selector = new ReplicaSelector(self, node -> host.send(node, new ControlMessage.Knock(false)));
+        this.client = new PieceClient(selector, host, topology, ids);
+        this.readAhead = new ReadAhead(client, engine);
+        this.server = new PieceServer(local, disk, host, host.readers(), engine);
+    }
+
+    /** As {@link Replica#readFresh}, if this node holds the piece. */
+    public @Nullable ByteBuffer readFresh(
+            long pieceId, SealedPiece row, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        PieceRef piece = refTo(pieceId, row);
+        return local.holding(piece, offset) instanceof Replica replica
+                ? replica.readFresh(piece.pieceId(), offset, maxBytes, allocator)
+                : null;
+    }
+
+    public boolean isFresh(long pieceId, SealedPiece row, long offset) {
+        PieceRef piece = refTo(pieceId, row);
+        return local.holding(piece, offset) instanceof Replica replica && replica.isFresh(piece.pieceId(), offset);
+    }
+
+    /** At least the batch that holds the offset, and nothing beyond the piece. */
+    public CompletableFuture<List<CommittedBatch>> read(
+            String tenant, long pieceId, SealedPiece row, long offset, int maxBytes, boolean isUrgent) {
+        PieceRef piece = refTo(pieceId, row);
+        int bytes = Math.clamp(row.retainedBytes(), 1, Math.max(1, maxBytes));
+        var request = new ReadAhead.Request(tenant, piece, offset, bytes, isUrgent);
+        CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
+        engine.execute(() -> readAhead.read(request, local.holding(piece, offset) == null, result));
+        return result;
+    }
+
+    /** The piece's first batch that ends after the offset and has a timestamp of at least this. */
+    public CompletableFuture<Optional<BatchInfo>> findTimestamp(
+            String tenant, long pieceId, SealedPiece row, long offset, long timestamp) {
+        return ask(
+                id -> new FindTime(id, tenant, refTo(pieceId, row), offset, timestamp),
+                answer -> Optional.ofNullable(PieceLookups.batchIn((TimeFound) answer)));
+    }
+
+    /** For an epoch that ends within the piece. */
+    public CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, SealedPiece row, int epoch) {
+        return ask(id -> new FindEpoch(id, tenant, refTo(pieceId, row), row.startOffset(), epoch), answer -> {
+            EpochFound found = (EpochFound) answer;
+            return new EpochEnd(found.epoch(), found.endOffset());
+        });
+    }
+
+    private <T> CompletableFuture<T> ask(LongFunction<PieceQuery> withId, Function<PieceAnswer, T> meaning) {
+        return CompletableFuture.supplyAsync(() -> client.ask(withId), engine)
+                .thenCompose(answer -> answer.thenApply(meaning));
+    }
+
+    private PieceRef refTo(long pieceId, SealedPiece row) {
+        List<JournalRow> journals = topology.get().journals();
+        // A journal that lost metadata has taken with it has no replica that could agree.
+        int lossEpoch =
+                row.journal() < journals.size() ? journals.get(row.journal()).lossEpoch() : -1;
+        long id = PieceIds.of(PieceIds.partitionOf(pieceId), row.number());
+        return new PieceRef(row.journal(), lossEpoch, id, row.number(), row.endOffset());
+    }
+
+    /** For the engine thread. */
+    public void receive(int from, HistoryMessage message) {
+        switch (message) {
+            case PieceQuery query -> server.onQuery(from, query);
+            case CancelQuery(long id) -> server.cancel(from, id);
+            case PieceAnswer answer -> client.onAnswer(from, answer);
+        }
+    }
+
+    /** For the engine thread. */
+    public void onKnockAnswered(int from) {
+        selector.onHeard(from);
+    }
+
+    /** For the engine thread. */
+    public void tick() {
+        readAhead.tick();
+        client.tick();
+        server.tick();
+    }
+}

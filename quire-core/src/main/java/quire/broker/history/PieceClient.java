@@ -1,0 +1,180 @@
+package quire.broker.history;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import quire.broker.scheduling.FairQueue;
+import quire.model.JournalRow;
+import quire.model.Network;
+import quire.model.Ticks;
+import quire.model.Topology;
+import quire.protocol.HistoryMessage.CancelQuery;
+import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceQuery;
+import quire.protocol.HistoryMessage.PieceRef;
+import quire.protocol.HistoryMessage.PieceRefusal;
+
+/**
+ * Gets queries about sealed pieces answered. It asks one replica, and another if that one refuses, falls silent or is
+ * slow; the first answer counts. A query fails once no replica is left that might answer, and at once if that is known.
+ * Callers bound how many they have waiting.
+ */
+final class PieceClient {
+    static final int DEADLINE_TICKS = 10 * Ticks.PER_SECOND;
+
+    /** The replica is running, but its disk is slow or busy, or a message was lost. */
+    private static final int SLOW_TICKS = Ticks.PER_SECOND;
+
+    private static final class Call {
+        final PieceQuery query;
+        final long untilTick;
+        final CompletableFuture<PieceAnswer> result = new CompletableFuture<>();
+        final Set<Integer> asked = new TreeSet<>();
+        final Set<Integer> refusers = new TreeSet<>();
+
+        /** The last to be asked; nobody while the call waits for the window. */
+        int node = JournalRow.NOBODY;
+
+        long askedAtTick;
+
+        Call(PieceQuery query, long untilTick) {
+            this.query = query;
+            this.untilTick = untilTick;
+        }
+
+        boolean hasStarted() {
+            return node != JournalRow.NOBODY;
+        }
+    }
+
+    private final ReplicaSelector selector;
+    private final Network network;
+    private final Supplier<Topology> topology;
+    private final LongSupplier ids;
+    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final FairQueue<Call> waiting = new FairQueue<>();
+    private final QueryWindow window = new QueryWindow();
+    private long tick;
+
+    PieceClient(ReplicaSelector selector, Network network, Supplier<Topology> topology, LongSupplier ids) {
+        this.selector = selector;
+        this.network = network;
+        this.topology = topology;
+        this.ids = ids;
+    }
+
+    /** The result is never a refusal. Cancelling it ends the query at the next tick. */
+    CompletableFuture<PieceAnswer> ask(LongFunction<PieceQuery> withId) {
+        Call call = new Call(withId.apply(ids.getAsLong()), tick + DEADLINE_TICKS);
+        if (candidates(call).isEmpty()) {
+            fail(call);
+        } else {
+            calls.put(call.query.id(), call);
+            waiting.add(call.query.tenant(), call, PieceLookups.costOf(call.query));
+            startWaiting();
+        }
+        return call.result;
+    }
+
+    private void startWaiting() {
+        while (!window.isFull() && waiting.poll(window::admits) instanceof Call call) {
+            if (call.result.isDone()) {
+                end(call);
+            } else {
+                askNext(call);
+            }
+        }
+    }
+
+    private List<Integer> candidates(Call call) {
+        PieceRef piece = call.query.piece();
+        Topology now = topology.get();
+        if (piece.journal() >= now.journals().size()) {
+            return List.of();
+        }
+        return selector.candidates(now, now.journal(piece.journal()), piece.pieceId()).stream()
+                .filter(node -> !call.refusers.contains(node))
+                .toList();
+    }
+
+    /** A replica that is asked again while it still has the query ignores that. */
+    private void askNext(Call call) {
+        List<Integer> candidates = candidates(call);
+        if (candidates.isEmpty()) {
+            fail(call);
+            return;
+        }
+        if (!call.hasStarted()) {
+            window.add(call.query.tenant(), PieceLookups.costOf(call.query));
+        }
+        call.node = candidates.getFirst();
+        call.askedAtTick = tick;
+        call.asked.add(call.node);
+        network.send(call.node, call.query);
+    }
+
+    void onAnswer(int from, PieceAnswer answer) {
+        selector.onHeard(from);
+        if (!(calls.get(answer.id()) instanceof Call call) || !call.asked.remove(from)) {
+            return;
+        }
+        if (answer instanceof PieceRefusal) {
+            call.refusers.add(from);
+            if (from == call.node) {
+                askNext(call);
+            }
+        } else {
+            end(call);
+            call.result.complete(answer);
+        }
+        startWaiting();
+    }
+
+    private void fail(Call call) {
+        end(call);
+        PieceRef piece = call.query.piece();
+        call.result.completeExceptionally(new IOException("No replica of journal %d can serve offset %d of piece %d."
+                .formatted(piece.journal(), call.query.offset(), piece.pieceId())));
+    }
+
+    private void end(Call call) {
+        if (calls.remove(call.query.id()) != null && call.hasStarted()) {
+            window.add(call.query.tenant(), -PieceLookups.costOf(call.query));
+            call.asked.forEach(node -> network.send(node, new CancelQuery(call.query.id())));
+        }
+    }
+
+    void tick() {
+        tick++;
+        List.copyOf(calls.values()).forEach(this::review);
+        selector.tick();
+        startWaiting();
+    }
+
+    private void review(Call call) {
+        if (call.result.isDone()) {
+            end(call);
+            return;
+        }
+        List<Integer> candidates = candidates(call);
+        if (candidates.isEmpty() || tick >= call.untilTick) {
+            fail(call);
+        } else if (call.hasStarted()) {
+            // All at once, so that a piece whose replicas are all cut off holds its first fetch up only once.
+            candidates.forEach(selector::check);
+            if (!candidates.contains(call.node)) {
+                askNext(call);
+            } else if (tick - call.askedAtTick >= SLOW_TICKS) {
+                selector.onSlow(call.node);
+                askNext(call);
+            }
+        }
+    }
+}

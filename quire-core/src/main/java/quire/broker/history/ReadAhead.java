@@ -1,0 +1,217 @@
+package quire.broker.history;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import quire.model.Batches;
+import quire.model.CommittedBatch;
+import quire.model.Ticks;
+import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceBatches;
+import quire.protocol.HistoryMessage.PieceRef;
+import quire.protocol.HistoryMessage.ReadPiece;
+
+/**
+ * Reads pieces, and fetches ahead for a consumer that goes through one on other nodes. A stock consumer has one fetch in
+ * flight, so it would otherwise wait for the disk and the link between the nodes in turn with its own.
+ *
+ * <p>A consumer is known by where its last read ended. Each read that goes on from there earns it one more stretch ahead,
+ * so a single look-up causes none, and no more is ever wasted than was read. Whatever goes wrong, an ordinary read follows.
+ */
+final class ReadAhead {
+    /** The most that one answer holds, but for a larger batch. Sending it holds up the engine for under a millisecond. */
+    private static final int MAX_READ_BYTES = 1 << 20;
+
+    private static final int MIN_STRETCH_BYTES = 64 << 10;
+    private static final int MAX_STRETCHES = 6;
+    private static final int MAX_BYTES = 32 << 20;
+    private static final int MAX_CONSUMERS = 4096;
+
+    /** A consumer that is slower than this gains nothing. */
+    private static final int IDLE_TICKS = Ticks.PER_SECOND;
+
+    record Request(String tenant, PieceRef piece, long offset, int maxBytes, boolean isUrgent) {}
+
+    private record Position(PieceRef piece, long offset) {}
+
+    private record Stretch(int bytes, CompletableFuture<PieceAnswer> answer) {}
+
+    /** What lies ahead of one consumer: batches that have come, and then stretches that have been asked for. */
+    private static final class Stream {
+        final String tenant;
+        final ArrayDeque<CommittedBatch> ready = new ArrayDeque<>();
+        final ArrayDeque<Stretch> coming = new ArrayDeque<>();
+        long nextByte;
+        int depth;
+        int heldBytes;
+        long usedAtTick;
+
+        Stream(String tenant) {
+            this.tenant = tenant;
+        }
+    }
+
+    private final PieceClient client;
+    private final Executor engine;
+
+    /** Least recently used first. One that is being read is not here. */
+    private final LinkedHashMap<Position, Stream> streams = new LinkedHashMap<>();
+
+    private final Map<String, Integer> heldByTenant = new HashMap<>();
+    private int heldBytes;
+    private long tick;
+
+    ReadAhead(PieceClient client, Executor engine) {
+        this.client = client;
+        this.engine = engine;
+    }
+
+    /** @param isRemote if not, there is no link to hide, and the disk reads ahead by itself */
+    void read(Request request, boolean isRemote, CompletableFuture<List<CommittedBatch>> result) {
+        Stream stream = streams.remove(new Position(request.piece, request.offset));
+        if (stream == null) {
+            readDirectly(request, isRemote, result);
+        } else {
+            stream.depth = Math.min(stream.depth + 1, MAX_STRETCHES);
+            askAhead(stream, request, request.offset);
+            serve(stream, request, result);
+        }
+    }
+
+    private void readDirectly(Request request, boolean isRemote, CompletableFuture<List<CommittedBatch>> result) {
+        CompletableFuture<PieceAnswer> asked =
+                ask(request, request.offset, ReadPiece.AT_OFFSET, Math.min(request.maxBytes, MAX_READ_BYTES));
+        result.exceptionallyAsync(
+                _ -> {
+                    asked.cancel(false);
+                    return List.of();
+                },
+                engine);
+        asked.whenComplete((answer, failure) -> {
+            if (answer instanceof PieceBatches read) {
+                List<CommittedBatch> batches = read.batches();
+                if (isRemote) {
+                    Stream stream = new Stream(request.tenant);
+                    stream.nextByte =
+                            batches.getLast().bytesBefore() + batches.getLast().bytes().length;
+                    keep(stream, request.piece, batches.getLast().endOffset());
+                }
+                result.complete(batches);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+    }
+
+    private CompletableFuture<PieceAnswer> ask(Request request, long offset, long fromByte, int bytes) {
+        return client.ask(
+                id -> new ReadPiece(id, request.tenant, request.piece, offset, fromByte, bytes, request.isUrgent));
+    }
+
+    private void askAhead(Stream stream, Request request, long offset) {
+        int bytes = Math.clamp(request.maxBytes, MIN_STRETCH_BYTES, MAX_READ_BYTES);
+        while (stream.heldBytes < stream.depth * bytes && hasRoom(stream.tenant, bytes)) {
+            stream.coming.add(new Stretch(bytes, ask(request, offset, stream.nextByte, bytes)));
+            stream.nextByte += bytes;
+            hold(stream, bytes);
+        }
+    }
+
+    /** A share is always left for one more tenant. */
+    private boolean hasRoom(String tenant, int bytes) {
+        return heldBytes + bytes <= MAX_BYTES
+                && heldByTenant.getOrDefault(tenant, 0) < MAX_BYTES / (heldByTenant.size() + 1);
+    }
+
+    private void serve(Stream stream, Request request, CompletableFuture<List<CommittedBatch>> result) {
+        List<CommittedBatch> batches = take(stream, request);
+        if (!batches.isEmpty()) {
+            long end = batches.getLast().endOffset();
+            if (end < request.piece.endOffset()) {
+                askAhead(stream, request, end);
+            }
+            keep(stream, request.piece, end);
+            result.complete(batches);
+        } else if (stream.coming.peek() instanceof Stretch next && !next.answer.isDone()) {
+            next.answer.whenComplete((_, _) -> serve(stream, request, result));
+        } else {
+            discard(stream);
+            if (!result.isDone()) {
+                readDirectly(request, true, result);
+            }
+        }
+    }
+
+    /** Only the offsets are trusted: a stretch may have stopped short at damage, or have come from another replica. */
+    private List<CommittedBatch> take(Stream stream, Request request) {
+        List<CommittedBatch> batches = new ArrayList<>();
+        long offset = request.offset;
+        long bytes = 0;
+        while (hasReady(stream) && Batches.baseOffset(stream.ready.element().bytes()) == offset) {
+            int size = stream.ready.element().bytes().length;
+            if (bytes + size > request.maxBytes && bytes > 0) {
+                return batches;
+            }
+            batches.add(stream.ready.remove());
+            hold(stream, -size);
+            bytes += size;
+            offset = batches.getLast().endOffset();
+        }
+        if (!stream.ready.isEmpty()) {
+            discard(stream);
+        }
+        return batches;
+    }
+
+    private boolean hasReady(Stream stream) {
+        while (stream.ready.isEmpty()
+                && stream.coming.peek() instanceof Stretch next
+                && next.answer.state() == CompletableFuture.State.SUCCESS
+                && next.answer.resultNow() instanceof PieceBatches read) {
+            List<CommittedBatch> batches = read.batches();
+            stream.coming.remove();
+            stream.ready.addAll(batches);
+            hold(
+                    stream,
+                    batches.stream().mapToInt(batch -> batch.bytes().length).sum() - next.bytes);
+        }
+        return !stream.ready.isEmpty();
+    }
+
+    private void keep(Stream stream, PieceRef piece, long offset) {
+        stream.usedAtTick = tick;
+        if (offset >= piece.endOffset() || streams.putIfAbsent(new Position(piece, offset), stream) != null) {
+            discard(stream);
+        } else if (streams.size() > MAX_CONSUMERS) {
+            discard(streams.pollFirstEntry().getValue());
+        }
+    }
+
+    private void discard(Stream stream) {
+        stream.coming.forEach(stretch -> stretch.answer.cancel(false));
+        stream.coming.clear();
+        stream.ready.clear();
+        stream.depth = 0;
+        hold(stream, -stream.heldBytes);
+    }
+
+    private void hold(Stream stream, int bytes) {
+        if (bytes != 0) {
+            stream.heldBytes += bytes;
+            heldBytes += bytes;
+            heldByTenant.merge(stream.tenant, bytes, (own, more) -> own + more == 0 ? null : own + more);
+        }
+    }
+
+    void tick() {
+        tick++;
+        while (!streams.isEmpty() && streams.firstEntry().getValue().usedAtTick + IDLE_TICKS < tick) {
+            discard(streams.pollFirstEntry().getValue());
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package quire.broker.read;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static quire.broker.history.ReadScheduler.READ_COST;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quire.broker.EpochEnd;
+import quire.broker.history.HistoryReader;
+import quire.broker.history.PieceLookups;
+import quire.model.CommittedBatch;
+import quire.model.OffsetRange;
+import quire.model.SealedPiece;
+import quire.partition.Partition;
+import quire.storage.BatchInfo;
+import quire.storage.Replica;
+
+/**
+ * Reads and searches whole partitions whose open pieces are in one replica, by sending each question to the piece that can
+ * answer it. Only the open piece says what has been trimmed: an earlier one that can't be reached is never passed over.
+ */
+public final class PartitionReads {
+    private final Replica replica;
+    private final BacklogReads backlogReads;
+    private final HistoryReader history;
+
+    public PartitionReads(Replica replica, BacklogReads backlogReads, HistoryReader history) {
+        this.replica = replica;
+        this.backlogReads = backlogReads;
+        this.history = history;
+    }
+
+    @Nullable
+    ByteBuffer readFresh(long pieceId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        ByteBuffer fresh = replica.readFresh(pieceId, offset, maxBytes, allocator);
+        return fresh == null && earlierPieceAt(pieceId, offset) instanceof SealedPiece row
+                ? history.readFresh(pieceId, row, offset, maxBytes, allocator)
+                : fresh;
+    }
+
+    boolean isFresh(long pieceId, long offset) {
+        return replica.isFresh(pieceId, offset)
+                || (earlierPieceAt(pieceId, offset) instanceof SealedPiece row
+                        && history.isFresh(pieceId, row, offset));
+    }
+
+    CompletableFuture<List<CommittedBatch>> read(String tenant, long pieceId, long offset, int maxBytes) {
+        BacklogReads.Consumer consumer = consumerAt(pieceId, offset);
+        if (earlierPieceAt(pieceId, offset) instanceof SealedPiece row) {
+            boolean isUrgent = backlogReads.hasEarned(consumer);
+            var read = history.read(tenant, pieceId, row, offset, maxBytes, isUrgent);
+            var noted = read.thenApply(batches -> {
+                backlogReads.noteProgress(consumer, batches, isUrgent);
+                return batches;
+            });
+            var result = unlessTrimmed(noted, pieceId, offset, () -> completedFuture(List.of()));
+            result.whenComplete((_, _) -> read.cancel(false));
+            return result;
+        }
+        long retained = replica.state().partition(pieceId) instanceof Partition held ? held.retainedBytes() : 0;
+        return backlogReads.fetch(
+                tenant,
+                READ_COST + (int) Math.min(Math.min(maxBytes, 1 << 30), retained),
+                consumer,
+                () -> replica.read(
+                        new OffsetRange(pieceId, offset, replica.state().nextOffset(pieceId)), maxBytes));
+    }
+
+    boolean isUrgent(long pieceId, long offset) {
+        return backlogReads.hasEarned(consumerAt(pieceId, offset));
+    }
+
+    private BacklogReads.Consumer consumerAt(long pieceId, long offset) {
+        return new BacklogReads.Consumer(
+                pieceId,
+                offset,
+                () -> replica.state().partition(pieceId) instanceof Partition held ? held.bytesEver() : 0);
+    }
+
+    CompletableFuture<Optional<BatchInfo>> findTimestamp(String tenant, long pieceId, long offset, long timestamp) {
+        for (SealedPiece row : earlierPieces(pieceId)) {
+            long from = Math.max(offset, row.startOffset());
+            if (from < row.endOffset() && row.maxTimestamp() >= timestamp) {
+                var search = history.findTimestamp(tenant, pieceId, row, from, timestamp)
+                        .thenCompose(found -> found.isPresent()
+                                ? completedFuture(found)
+                                : findTimestamp(tenant, pieceId, row.endOffset(), timestamp));
+                return unlessTrimmed(search, pieceId, from, () -> findTimestamp(tenant, pieceId, offset, timestamp));
+            }
+        }
+        return backlogReads.submit(
+                tenant,
+                READ_COST,
+                () -> Optional.ofNullable(replica.firstBatchWithTimestamp(pieceId, offset, timestamp)));
+    }
+
+    /** @param presentEpoch the one that clients see now */
+    CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, int epoch, int presentEpoch) {
+        // The end is read first, so that no batch before it can be of a later epoch than the partition shows.
+        long end = replica.state().nextOffset(pieceId);
+        Partition held = replica.state().partition(pieceId);
+        if (held == null || held.firstRetainedOffset() >= end || epoch == presentEpoch) {
+            return completedFuture(new EpochEnd(epoch, end));
+        }
+        int last = held.lastEpoch();
+        if (last <= epoch) {
+            return completedFuture(new EpochEnd(last, end));
+        }
+        // A trim empties the list before it changes this, so with a row that retains anything it is the piece's first.
+        int firstOpenEpoch = held.startEpoch();
+        SealedPiece before = null;
+        for (SealedPiece row : held.piece().history()) {
+            if (row.isEmpty()) {
+                continue;
+            }
+            if (row.startEpoch() > epoch) {
+                return completedFuture(new EpochEnd(before == null ? epoch : before.lastEpoch(), row.startOffset()));
+            }
+            if (row.lastEpoch() > epoch) {
+                return unlessTrimmed(
+                        history.findEpochEnd(tenant, pieceId, row, epoch),
+                        pieceId,
+                        row.startOffset(),
+                        () -> findEpochEnd(tenant, pieceId, epoch, presentEpoch));
+            }
+            before = row;
+        }
+        if (before != null && firstOpenEpoch > epoch) {
+            return completedFuture(new EpochEnd(before.lastEpoch(), before.endOffset()));
+        }
+        // Every busy partition's consumers ask just after a failover, when reads from disk are being held back.
+        return PieceLookups.freshEpochEnd(replica, pieceId, epoch) instanceof EpochEnd fresh
+                ? completedFuture(fresh)
+                : backlogReads.submit(tenant, READ_COST, () -> PieceLookups.searchEpochEnd(replica, pieceId, epoch));
+    }
+
+    /** An earlier piece's replicas refuse what has been trimmed or deleted since they were asked, and that is no failure. */
+    private <T> CompletableFuture<T> unlessTrimmed(
+            CompletableFuture<T> asked, long pieceId, long offset, Supplier<CompletableFuture<T>> ifTrimmed) {
+        return asked.exceptionallyCompose(
+                failure -> earlierPieceAt(pieceId, offset) == null ? ifTrimmed.get() : failedFuture(failure));
+    }
+
+    /** Null unless one of them retains the offset. */
+    private @Nullable SealedPiece earlierPieceAt(long pieceId, long offset) {
+        for (SealedPiece row : earlierPieces(pieceId)) {
+            if (offset < row.endOffset()) {
+                return offset >= row.startOffset() ? row : null;
+            }
+        }
+        return null;
+    }
+
+    private List<SealedPiece> earlierPieces(long pieceId) {
+        return replica.state().partition(pieceId) instanceof Partition held
+                ? held.piece().history()
+                : List.of();
+    }
+}
