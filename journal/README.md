@@ -33,6 +33,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [erasing-deleted-topics](erasing-deleted-topics.md): a deadline for a deleted topic's messages to leave the disks
 - [sharing-the-last-of-a-disk](sharing-the-last-of-a-disk.md): who is refused first as the disks fill
 - [pacing-backlog-reads](pacing-backlog-reads.md): slowing consumers' backlogs by what producers feel
+- [trimming-across-pieces](trimming-across-pieces.md): retention and the stored-bytes quota for a partition that lies in several journals
 
 ## Clients, groups and tenants
 

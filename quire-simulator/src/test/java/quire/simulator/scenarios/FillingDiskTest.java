@@ -49,6 +49,16 @@ class FillingDiskTest {
     }
 
     @Test
+    void soIsOneWhosePartitionHasMoved() {
+        hoard.fill(1);
+        hoard.moveTo(quiet.journal());
+        limitDisks(cluster.nodes());
+        assertThat(writeUntilRefused(hoard)).isBetween(600, 1000);
+
+        quiet.fill(20);
+    }
+
+    @Test
     void aQuietTenantThatHasStoredMuchIsNotTakenForTheOneThatFillsTheDisks() {
         limitDisks(cluster.nodes());
         quiet.fill(500);
