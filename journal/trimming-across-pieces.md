@@ -35,3 +35,7 @@ answer no longer walk through all of the tenant's topics.
 
 **Producers.** Dropping a sealed piece's producers at the seal would lose them if the handoff had to be given again. They stay,
 and are only the first to be evicted once the partition has moved a second time.
+
+A scenario in which handoffs overfill a table found a mistake. Eviction names a position for each partition, and all the rows of
+a handoff have the same one. So making room for 103 rows removed all 190, the newest too, just when their producers were most
+likely to retry. Such rows now carry their place in the handoff, and a cutoff can end among them.

@@ -65,14 +65,22 @@ public sealed interface Payload {
 
     record ExpireProducers(List<ProducerCutoff> cutoffs) implements Payload {}
 
-    /** Forgets the producers whose last batch in the partition lies before this journal position. */
-    record ProducerCutoff(long partitionId, long beforePosition) {
+    /**
+     * Forgets the producers whose last batch in the partition lies before this journal position.
+     *
+     * @param throughRank those that came in a handoff at that very position go too, up to this place in its list, from 1
+     */
+    record ProducerCutoff(long partitionId, long beforePosition, int throughRank) {
+        public ProducerCutoff(long partitionId, long beforePosition) {
+            this(partitionId, beforePosition, 0);
+        }
+
         public void write(ByteWriter out) {
-            out.int64(partitionId).int64(beforePosition);
+            out.int64(partitionId).int64(beforePosition).int32(throughRank);
         }
 
         public static ProducerCutoff read(ByteReader in) {
-            return new ProducerCutoff(in.int64(), in.int64());
+            return new ProducerCutoff(in.int64(), in.int64(), in.int32());
         }
     }
 
@@ -111,7 +119,7 @@ public sealed interface Payload {
                     case Batch batch -> batch.bytes().length;
                     case Trims trims -> 48 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
-                    case ExpireProducers expired -> 20 * expired.cutoffs().size();
+                    case ExpireProducers expired -> 24 * expired.cutoffs().size();
                     case EpochStart _ -> 0;
                     case OpenPartitions opened -> 8 * opened.partitionIds().size();
                     case SealPieces sealed -> 8 * sealed.pieceIds().size();

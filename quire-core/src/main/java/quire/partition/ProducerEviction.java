@@ -43,8 +43,8 @@ public final class ProducerEviction {
     private ProducerEviction(ProducerTable table, LongFunction<@Nullable String> tenantOf, int excess) {
         this.table = table;
         this.excess = excess;
-        table.visitOldestFirst((partitionId, _, _) -> {
-            byPartition.computeIfAbsent(partitionId, id -> shareOf(tenantOf.apply(id))).kept++;
+        table.visitOldestFirst((row, _) -> {
+            byPartition.computeIfAbsent(row.partitionId(), id -> shareOf(tenantOf.apply(id))).kept++;
             return true;
         });
     }
@@ -52,9 +52,9 @@ public final class ProducerEviction {
     /** The producers that were last heard from before this journal time. It looks at no others. */
     public static List<ProducerCutoff> ofSilent(ProducerTable table, long beforeMillis) {
         Map<Long, ProducerCutoff> cutoffs = new LinkedHashMap<>();
-        table.visitOldestFirst((partitionId, position, timeMillis) -> {
+        table.visitOldestFirst((row, timeMillis) -> {
             if (timeMillis < beforeMillis) {
-                cutoffs.put(partitionId, new ProducerCutoff(partitionId, position + 1));
+                cutoffs.put(row.partitionId(), row);
             }
             return timeMillis < beforeMillis;
         });
@@ -109,11 +109,11 @@ public final class ProducerEviction {
 
     private void evictSilent(long beforeMillis) {
         byPartition.values().forEach(share -> share.passed = 0);
-        table.visitOldestFirst((partitionId, _, timeMillis) -> {
+        table.visitOldestFirst((row, timeMillis) -> {
             if (excess <= 0 || timeMillis >= beforeMillis) {
                 return false;
             }
-            Share share = shareIn(partitionId);
+            Share share = shareIn(row.partitionId());
             if (share.passed++ >= share.evicted) {
                 evict(share, 1);
             }
@@ -124,10 +124,10 @@ public final class ProducerEviction {
     private List<ProducerCutoff> cutoffs() {
         Map<Long, ProducerCutoff> cutoffs = new LinkedHashMap<>();
         byPartition.values().forEach(share -> share.passed = 0);
-        table.visitOldestFirst((partitionId, position, _) -> {
-            Share share = shareIn(partitionId);
+        table.visitOldestFirst((row, _) -> {
+            Share share = shareIn(row.partitionId());
             if (share.passed++ < share.evicted) {
-                cutoffs.put(partitionId, new ProducerCutoff(partitionId, position + 1));
+                cutoffs.put(row.partitionId(), row);
             }
             return true;
         });

@@ -1,7 +1,7 @@
 package quire.partition;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -32,9 +32,11 @@ import quire.model.Payload.ProducerCutoff;
  *    1 producer
  *    2 position  of the entry with its latest batch; -1 if the row is out of date
  *    3 time      that entry's journal time
- *    4 shape     the producer's epoch in the high half, and the row's length in the low
+ *    4 shape     the producer's epoch in the high half, then 16 bits each for the row's rank and its length
  *    5 batches   as in {@link ProducerHistory}
  * </pre>
+ *
+ * <p>The rows from a handoff all have one position. Their ranks, from 1, let the oldest go without the rest. Other rows have 0.
  */
 public final class ProducerTable {
     private static final int PARTITION = 0;
@@ -45,6 +47,7 @@ public final class ProducerTable {
     private static final int BATCHES = 5;
     private static final int SHORTEST_ROW = BATCHES + 2;
     private static final int LONGEST_ROW = BATCHES + 2 * ProducerHistory.BATCHES_KEPT;
+    private static final int LENGTH_MASK = 0xFFFF;
     private static final long OUT_OF_DATE = -1;
 
     private long[] words = {};
@@ -63,7 +66,7 @@ public final class ProducerTable {
 
     interface RowVisitor {
         /** Returns false to see no more. */
-        boolean visit(long partitionId, long position, long timeMillis);
+        boolean visit(ProducerCutoff throughRow, long timeMillis);
     }
 
     public int size() {
@@ -72,7 +75,7 @@ public final class ProducerTable {
 
     void visitOldestFirst(RowVisitor visitor) {
         for (int row = first; row < end; row += lengthOf(row)) {
-            if (isCurrent(row) && !visitor.visit(words[row + PARTITION], words[row + POSITION], words[row + TIME])) {
+            if (isCurrent(row) && !visitor.visit(cutoffThrough(row), words[row + TIME])) {
                 return;
             }
         }
@@ -93,7 +96,7 @@ public final class ProducerTable {
     void record(Entry entry, Payload.Batch batch) {
         var key = new ProducerKey(batch.partitionId(), Batches.producerId(batch.bytes()));
         var history = ProducerHistory.after(get(key), batch.bytes(), entry.position(), entry.timeMillis());
-        put(key, history);
+        put(key, history, 0);
     }
 
     /** By piece, least recently heard from first. It looks at every row. */
@@ -119,44 +122,64 @@ public final class ProducerTable {
                         .toList(),
                 _ -> {});
         for (Handoff handoff : handoffs) {
+            int rank = 0;
             for (Handoff.Producer producer : handoff.producers()) {
                 long[] batches =
                         producer.batches().stream().mapToLong(Long::longValue).toArray();
                 put(
                         new ProducerKey(handoff.route().pieceId(), producer.id()),
-                        new ProducerHistory((short) producer.epoch(), entry.position(), entry.timeMillis(), batches));
+                        new ProducerHistory((short) producer.epoch(), entry.position(), entry.timeMillis(), batches),
+                        ++rank);
             }
         }
     }
 
-    private void put(ProducerKey key, ProducerHistory history) {
+    private void put(ProducerKey key, ProducerHistory history, int rank) {
         int length = BATCHES + history.batches().length;
         makeRoom(length);
         words[end + PARTITION] = key.partitionId();
         words[end + PRODUCER] = key.producerId();
         words[end + POSITION] = history.position();
         words[end + TIME] = history.timeMillis();
-        words[end + SHAPE] = (long) history.epoch() << 32 | length;
+        words[end + SHAPE] = (long) history.epoch() << 32 | (long) rank << 16 | length;
         System.arraycopy(history.batches(), 0, words, end + BATCHES, history.batches().length);
         adoptRow(length);
     }
 
     /** Looks at no row that is newer than all the cutoffs. */
     void expire(List<ProducerCutoff> cutoffs, Consumer<ProducerKey> forgotten) {
-        var before = new Long2LongOpenHashMap();
-        long latest = 0;
+        var byPartition = new Long2ObjectOpenHashMap<ProducerCutoff>();
+        long latest = -1;
         for (ProducerCutoff cutoff : cutoffs) {
-            before.put(cutoff.partitionId(), cutoff.beforePosition());
+            byPartition.put(cutoff.partitionId(), cutoff);
             latest = Math.max(latest, cutoff.beforePosition());
         }
-        for (int row = first; row < end && words[row + POSITION] < latest; row += lengthOf(row)) {
-            if (isCurrent(row) && words[row + POSITION] < before.get(words[row + PARTITION])) {
+        for (int row = first; row < end && words[row + POSITION] <= latest; row += lengthOf(row)) {
+            if (isCurrent(row)
+                    && byPartition.get(words[row + PARTITION]) instanceof ProducerCutoff cutoff
+                    && covers(cutoff, row)) {
                 var key = new ProducerKey(words[row + PARTITION], words[row + PRODUCER]);
-                newCutoffs.put(key.partitionId(), new ProducerCutoff(key.partitionId(), words[row + POSITION] + 1));
+                newCutoffs.put(key.partitionId(), cutoffThrough(row));
                 retire(row);
                 forgotten.accept(key);
             }
         }
+    }
+
+    /** The least that covers the row. */
+    private ProducerCutoff cutoffThrough(int row) {
+        int rank = rankOf(row);
+        return new ProducerCutoff(words[row + PARTITION], words[row + POSITION] + (rank == 0 ? 1 : 0), rank);
+    }
+
+    private boolean covers(ProducerCutoff cutoff, int row) {
+        return words[row + POSITION] == cutoff.beforePosition()
+                ? rankOf(row) > 0 && rankOf(row) <= cutoff.throughRank()
+                : words[row + POSITION] < cutoff.beforePosition();
+    }
+
+    private int rankOf(int row) {
+        return (int) words[row + SHAPE] >>> 16;
     }
 
     private boolean isCurrent(int row) {
@@ -164,7 +187,7 @@ public final class ProducerTable {
     }
 
     private int lengthOf(int row) {
-        return (int) words[row + SHAPE];
+        return (int) words[row + SHAPE] & LENGTH_MASK;
     }
 
     /** The producer's slot, or the empty one that it would get. */
@@ -227,7 +250,7 @@ public final class ProducerTable {
         int row = first;
         first = end = firstChanged = size = currentWords = 0;
         while (row < oldEnd) {
-            int length = (int) old[row + SHAPE];
+            int length = (int) old[row + SHAPE] & LENGTH_MASK;
             if (old[row + POSITION] != OUT_OF_DATE) {
                 System.arraycopy(old, row, words, end, length);
                 adoptRow(length);

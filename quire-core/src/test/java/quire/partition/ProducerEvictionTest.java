@@ -73,8 +73,8 @@ class ProducerEvictionTest {
     private Map<Long, Integer> survivors() {
         table.expire(ProducerEviction.toFit(table, LIMIT, nowMillis, id -> id == DELETED ? null : "t" + id), _ -> {});
         Map<Long, Integer> counts = new TreeMap<>();
-        table.visitOldestFirst((partitionId, _, _) -> {
-            counts.merge(partitionId, 1, Integer::sum);
+        table.visitOldestFirst((row, _) -> {
+            counts.merge(row.partitionId(), 1, Integer::sum);
             return true;
         });
         return counts;

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quire.simulator.Attempt.Content;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 
 /** Each of the three journals has room for a hundred producers. */
@@ -26,7 +27,8 @@ class ProducersAcrossPiecesTest {
 
     private void addProducers(SimulatedPartition partition, int count) {
         IntStream.rangeClosed(1, count)
-                .forEach(id -> partition.produce(Content.idempotent("hello", id, 0)).awaitAcknowledged());
+                .forEach(id ->
+                        partition.produce(Content.idempotent("hello", id, 0)).awaitAcknowledged());
     }
 
     @Test
@@ -42,6 +44,22 @@ class ProducersAcrossPiecesTest {
 
         assertThat(orders.leader().statusOf(orders).producers()).isBetween(2, 100);
         assertThat(orders.produce(PAYMENT).awaitAcknowledged()).isZero();
+    }
+
+    @Test
+    void onlyTheOldestOfAHandoffsProducersGoAndStayGoneAfterARestart() {
+        SimulatedPartition clicks = createIn(1, "shop.clicks");
+        addProducers(clicks, 90);
+        addProducers(createIn(0, "other.events"), 20);
+
+        clicks.moveTo(0);
+        cluster.runFor(ofSeconds(1));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.healAndSettle();
+
+        assertThat(clicks.replicas()).allMatch(node -> node.statusOf(clicks).producers() == 88);
+        assertThat(clicks.produce(Content.idempotent("hello", 90, 0)).awaitAcknowledged())
+                .isEqualTo(89);
     }
 
     @Test
