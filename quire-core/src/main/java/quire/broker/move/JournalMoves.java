@@ -5,6 +5,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.model.Batches;
 import quire.model.Catalog;
 import quire.model.Entry;
 import quire.model.Handoff;
@@ -82,6 +83,8 @@ public final class JournalMoves {
 
     public void onApplied(Entry entry) {
         switch (entry.payload()) {
+            // A follower may hear of the route before it applies the batch that opened the partition.
+            case Payload.Batch(long id, byte[] bytes) when Batches.baseOffset(bytes) == 0 -> sealer.reconsider(id);
             case Payload.OpenPartitions(var ids) -> ids.forEach(sealer::reconsider);
             case Payload.SealPieces(var ids) -> {
                 ids.forEach(sealer::reconsider);

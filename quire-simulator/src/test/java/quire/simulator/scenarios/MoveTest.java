@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
+import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.Attempt.Content;
 import quire.simulator.SimulatedCluster;
@@ -93,6 +94,23 @@ class MoveTest {
         orders.requestMove(elsewhere.id());
         cluster.runUntil(() -> orders.journal() == elsewhere.id(), ofSeconds(1));
         cluster.network().cut(oldLeader, newLeader);
+
+        assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
+    }
+
+    @Test
+    void aFollowerThatHeardOfTheRouteBeforeTheFirstBatchStillSeals() {
+        int home = orders.journal();
+        cluster.network()
+                .hold(envelope -> envelope.message() instanceof ReplicationMessage.Append append
+                        && append.journal() == home
+                        && envelope.from() == oldLeader.id()
+                        && !oldLeader.piecesOf(orders, home).isEmpty());
+        orders.produce("paid").awaitAcknowledged();
+        cluster.network().holdMetadataFor(oldLeader);
+        orders.routeTo(elsewhere.id());
+        cluster.runFor(ofMillis(20));
+        oldLeader.kill();
 
         assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
     }
