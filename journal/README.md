@@ -21,6 +21,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [controller-transport](controller-transport.md): Ratis over plain sockets, and how a lost leader is noticed
 - [admin-receipts](admin-receipts.md): admin requests that arrive twice
 - [bounding-admin-work](bounding-admin-work.md): one small request could depose every controller in turn
+- [the-pool-of-journals](the-pool-of-journals.md): when journals are made, and how many nodes follow each leader
 - [reusing-a-topic-name](reusing-a-topic-name.md): when a deleted topic's name may be given out again
 
 ## Storage

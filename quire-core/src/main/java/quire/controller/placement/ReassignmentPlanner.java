@@ -15,19 +15,22 @@ public final class ReassignmentPlanner {
     private final JournalPool pool;
     private final BalancingPolicy policy;
     private final PreferredLeaderRestorer restorer;
+    private final DiskSpace space = new DiskSpace();
     private final ReplicaMover mover;
 
     public ReassignmentPlanner(FailureDetector detector, JournalPool pool, BalancingPolicy policy) {
         this.pool = pool;
         this.policy = policy;
         this.restorer = new PreferredLeaderRestorer(detector, policy::weightOf);
-        this.mover = new ReplicaMover(detector, pool, policy::weightOf);
+        this.mover = new ReplicaMover(detector, pool, space, policy::weightOf);
     }
 
     public void report(int node, NodeReport report) {
         policy.report(node, report);
         restorer.report(node, report);
-        mover.report(node, report.holed(), report.hasRoom());
+        mover.report(node, report.holed());
+        space.reportRoom(node, report.hasRoom());
+        report.loads().forEach(load -> space.reportSize(load.journal(), load.retainedBytes()));
     }
 
     /** Called about once a second. Returns the leaders to ask to step aside. */

@@ -26,7 +26,7 @@ import quire.model.Topology;
 import quire.protocol.ControlMessage.Yield;
 
 /**
- * Moves replicas off nodes that are gone or being decommissioned, and onto those that hold too few. A move adds the new replica first,
+ * Moves replicas off nodes that are gone, being decommissioned or short of space, and onto those that hold too few. A move adds the new replica first,
  * and lives in the journal's row, so any later controller can finish it.
  */
 final class ReplicaMover {
@@ -38,27 +38,23 @@ final class ReplicaMover {
 
     private final FailureDetector detector;
     private final JournalPool pool;
+    private final DiskSpace space;
     private final ToDoubleFunction<JournalRow> weights;
     private final Map<Integer, List<Integer>> damagedByNode = new HashMap<>();
-    private final Set<Integer> full = new HashSet<>();
 
     /** The nodes that are taking over the share of one that has gone. */
     private final Set<Integer> successors = new HashSet<>();
 
-    ReplicaMover(FailureDetector detector, JournalPool pool, ToDoubleFunction<JournalRow> weights) {
+    ReplicaMover(FailureDetector detector, JournalPool pool, DiskSpace space, ToDoubleFunction<JournalRow> weights) {
         this.detector = detector;
         this.pool = pool;
+        this.space = space;
         this.weights = weights;
     }
 
     /** @param damaged the journals of which it knows its replica to have holes */
-    void report(int node, List<Integer> damaged, boolean hasRoom) {
+    void report(int node, List<Integer> damaged) {
         damagedByNode.put(node, damaged);
-        if (hasRoom) {
-            full.remove(node);
-        } else {
-            full.add(node);
-        }
     }
 
     /** Returns the leaders that must step aside before their replicas can go. */
@@ -156,6 +152,11 @@ final class ReplicaMover {
             evenCounts(kind, pending, trusted, placer, arriving);
         }
         successors.retainAll(arriving.keySet());
+        // Elsewhere counts are kept even, which would bring the replica back.
+        if (pool.layout().followsNodes()) {
+            space.nextRelief(pending.topology(), trusted)
+                    .ifPresent(relief -> start(relief.row(), relief.source(), relief.target(), pending, placer));
+        }
     }
 
     /** A node that joins a cluster which was once larger gets no new journals, since there are enough. */
@@ -171,7 +172,7 @@ final class ReplicaMover {
 
     /** Copying tenants' history for balance's sake is slower than waiting for it to expire, so it is the last resort. */
     private boolean mayTake(NodeInfo node, JournalKind kind) {
-        return !full.contains(node.id())
+        return space.hasRoom(node.id())
                 && (kind == JournalKind.GROUPS || !pool.layout().followsNodes() || successors.contains(node.id()));
     }
 
@@ -235,7 +236,11 @@ final class ReplicaMover {
                 row.id(),
                 Math.round(10 * weights.applyAsDouble(row)) / 10.0,
                 source.id(),
-                mustLeave(source) ? "is gone or going" : "holds " + placer.replicasOn(source.id(), row.kind()),
+                mustLeave(source)
+                        ? "is gone or going"
+                        : !space.hasRoom(source.id())
+                                ? "is short of space"
+                                : "holds " + placer.replicasOn(source.id(), row.kind()),
                 target.id(),
                 placer.replicasOn(target.id(), row.kind()));
         JournalRow moving = row.withMove(source.id(), target.id());

@@ -88,6 +88,29 @@ class JournalPoolTest {
     }
 
     @Test
+    void fullDisksGiveAddedNodesJustEnoughToHaveRoom() {
+        PoolModel model = PoolModel.inUse(3, 3, 4);
+        model.fill(41);
+        model.addNodes(3);
+
+        model.run(1000);
+
+        assertThat(IntStream.range(0, 6).mapToLong(model::stored)).containsExactly(40L, 40L, 40L, 5L, 5L, 5L);
+        assertThat(model.journals()).allMatch(row -> model.racksOf(row) == 3);
+    }
+
+    @Test
+    void aDiskThatIsFullOfSomethingElseIsNoReasonToCopy() {
+        PoolModel model = PoolModel.inUse(6, 0, 4);
+        model.fill(Long.MAX_VALUE);
+        model.cramp(2);
+
+        model.run(300);
+
+        assertThat(model.copied).isEmpty();
+    }
+
+    @Test
     void aNodeThatJoinsWhileAnotherIsAwayGetsJournalsOfItsOwn() {
         PoolModel model = PoolModel.inUse(6, 0, 4);
         model.kill(2);

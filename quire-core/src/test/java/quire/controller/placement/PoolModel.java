@@ -35,15 +35,19 @@ final class PoolModel {
     private final IntFunction<String> racks;
     private final PendingCommit pending = new PendingCommit(Topology.EMPTY);
     private final FailureDetector detector = new FailureDetector(1500, 1000L * GRACE_SECONDS);
+    private final DiskSpace space = new DiskSpace();
     private final JournalPool pool;
     private final ReplicaMover mover;
     private final Map<Integer, Double> progress = new HashMap<>();
     private int nextNode;
+    private int filled;
+    private int cramped = JournalRow.NOBODY;
+    private long capacity = Long.MAX_VALUE;
 
     PoolModel(PoolLayout layout, IntFunction<String> racks) {
         this.racks = racks;
         pool = new JournalPool(layout);
-        mover = new ReplicaMover(detector, pool, _ -> 1);
+        mover = new ReplicaMover(detector, pool, space, _ -> 1);
     }
 
     /** With default settings but for the width, after its first topic and its first group. */
@@ -78,6 +82,24 @@ final class PoolModel {
         }
     }
 
+    /** Puts a byte in each of the tenants' journals that there are now. A node with this many has no room. */
+    void fill(long nodeCapacity) {
+        capacity = nodeCapacity;
+        filled = journals().size();
+        tenantsJournals().forEach(row -> space.reportSize(row.id(), 1));
+    }
+
+    void cramp(int node) {
+        cramped = node;
+    }
+
+    long stored(int node) {
+        return journals().subList(0, filled).stream()
+                .filter(row ->
+                        row.kind() != JournalKind.GROUPS && row.replicas().contains(node))
+                .count();
+    }
+
     void decommission(int id) {
         pending.put(node(id).with(Duty.DECOMMISSION));
     }
@@ -88,7 +110,8 @@ final class PoolModel {
             for (NodeInfo node : pending.nodes()) {
                 if (node.isRunning()) {
                     detector.answered(node, false);
-                    mover.report(node.id(), List.of(), true);
+                    mover.report(node.id(), List.of());
+                    space.reportRoom(node.id(), stored(node.id()) < capacity && node.id() != cramped);
                 }
             }
             copy();
