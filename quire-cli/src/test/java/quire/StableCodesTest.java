@@ -37,7 +37,7 @@ class StableCodesTest {
                         "Quota 0=BYTES_IN 1=BYTES_OUT 2=REQUESTS 3=PARTITIONS 4=GROUPS 5=CONNECTIONS 6=STORED_BYTES 7=RETENTION_MS 8=GROUP_BYTES 9=GROUP_MEMBERS",
                         "Liveness 0=LIVE 1=STOPPING 2=FENCED",
                         "Duty 0=NORMAL 1=MAINTENANCE 2=DECOMMISSION",
-                        "Lane 0=CONTROL 1=DATA 2=BULK",
+                        "Lane 0=CONTROL 1=DATA 2=BULK 3=HOT",
                         "Level 0=NONE 1=HOLES 2=INDEX_INCOMPLETE",
                         "Kind 0=IDENTITY 10=END 1=BATCH 2=COPY 3=CONTROL 4=TRUNCATE 5=INSTALL 6=CREATE 7=DROP 8=MARK 9=REWRITE",
                         "Kind 0=SURVEY 1=VOTE 2=APPEND 3=SNAPSHOT 4=STAND 5=ANSWER 6=BUSY 7=REFUSED",

@@ -6,12 +6,19 @@ public interface Message {
     enum Lane implements Coded {
         CONTROL(0),
         DATA(1),
-        BULK(2);
+        BULK(2),
+        /** Hot journals' entries. */
+        HOT(3);
 
         private final int code;
 
         Lane(int code) {
             this.code = code;
+        }
+
+        /** Connections still share the network's queues, so these must not be sent faster than it carries them. */
+        public boolean isPaced() {
+            return this == BULK || this == HOT;
         }
 
         @Override
@@ -21,4 +28,9 @@ public interface Message {
     }
 
     Lane lane();
+
+    /** The lane to send it on, which may depend on its journal's kind. */
+    default Lane laneIn(Topology topology) {
+        return lane();
+    }
 }

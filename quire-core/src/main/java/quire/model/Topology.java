@@ -21,6 +21,11 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
         return journals.get(id);
     }
 
+    /** False for a journal that isn't known yet. */
+    public boolean isHot(int journal) {
+        return journal >= 0 && journal < journals.size() && journal(journal).kind() == JournalKind.HOT;
+    }
+
     /** Whether this is its node's latest incarnation, running or not. */
     public boolean isRegistered(Member member) {
         return nodes.get(member.node()) instanceof NodeInfo node

@@ -40,6 +40,8 @@ import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.State;
 import quire.protocol.CopyMessage.WantBatches;
 import quire.protocol.CopyMessage.WantState;
+import quire.protocol.LinkMessage.DelayProbe;
+import quire.protocol.LinkMessage.DelayReport;
 import quire.protocol.MoveMessage.Handoffs;
 import quire.protocol.MoveMessage.RequestMoves;
 import quire.protocol.MoveMessage.WantHandoffs;
@@ -120,6 +122,12 @@ public final class Messages {
                     Deposed.class,
                     (m, out) -> out.int32(m.journal()).int32(m.epoch()),
                     in -> new Deposed(in.int32(), in.int32()))
+            .add(6, DelayProbe.class, (m, out) -> out.int64(m.sentNanos()), in -> new DelayProbe(in.int64()))
+            .add(
+                    7,
+                    DelayReport.class,
+                    (m, out) -> out.int64(m.sentNanos()).int64(m.arrivedNanos()),
+                    in -> new DelayReport(in.int64(), in.int64()))
             .add(
                     16,
                     WantState.class,

@@ -5,6 +5,7 @@ import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
 import quire.model.Message;
+import quire.model.Topology;
 
 /** Between a journal's leader and a follower. Each counts only within the epoch that it names. */
 public sealed interface ReplicationMessage extends Message {
@@ -55,7 +56,13 @@ public sealed interface ReplicationMessage extends Message {
             long round,
             long timeMillis,
             List<Entry> entries)
-            implements ReplicationMessage {}
+            implements ReplicationMessage {
+        /** Acknowledgements stay on the other lane, or they would wait for the follower's own hot journals. */
+        @Override
+        public Lane laneIn(Topology topology) {
+            return topology.isHot(journal) ? Lane.HOT : lane();
+        }
+    }
 
     /** @param flushedEnd entries before this are the leader's, and on the follower's disk */
     record Ack(int journal, int epoch, long flushedEnd, long committedEnd, long round, long headroom)

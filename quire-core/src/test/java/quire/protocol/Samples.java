@@ -85,6 +85,7 @@ final class Samples {
                             ReplicationMessage.class,
                             CopyMessage.class,
                             HistoryMessage.class,
+                            LinkMessage.class,
                             StoredBytesMessage.class,
                             TrimMessage.class,
                             ControlMessage.class)

@@ -89,7 +89,7 @@ final class Inbox extends ByteToMessageDecoder {
             links.receiver().fail("can't follow node " + from.node() + ": " + e.getMessage());
             return;
         }
-        links.receiver().receive(from, message);
+        links.deliver(from, message);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.model.Member;
 import quire.model.Message;
+import quire.peer.shaping.Shaper;
 import quire.protocol.Messages;
 
 /** The way to one node on one lane. It uses whichever connection came first, and dials when there is none. */
@@ -24,6 +25,7 @@ final class Link {
     final Message.Lane lane;
     private final PeerLinks links;
     private @Nullable Channel channel;
+    private Shaper.@Nullable Outlet outlet;
     private @Nullable Member peer;
     private @Nullable ByteBuf pending;
     private boolean dialling;
@@ -41,7 +43,7 @@ final class Link {
             dial();
         }
         boolean hasRoom = channel != null
-                ? channel.isWritable()
+                ? channel.isWritable() && (outlet == null || outlet.hasRoom())
                 : dialling && (pending == null || pending.readableBytes() < MAX_BYTES_WHILE_DIALLING);
         if (!hasRoom) {
             return;
@@ -60,8 +62,16 @@ final class Link {
         if (channel != null && pending != null) {
             ByteBuf frames = pending;
             pending = null;
-            channel.writeAndFlush(frames, channel.voidPromise());
+            if (outlet == null) {
+                channel.writeAndFlush(frames, channel.voidPromise());
+            } else {
+                outlet.write(frames);
+            }
         }
+    }
+
+    boolean isGreeted() {
+        return channel != null && peer != null;
     }
 
     private void dial() {
@@ -107,6 +117,11 @@ final class Link {
     private void use(Channel connected) {
         channel = connected;
         peer = null;
+        if (lane.isPaced()) {
+            outlet = links.shaper().open(node, connected);
+        } else if (lane == Message.Lane.DATA) {
+            links.shaper().forgetDelays(node);
+        }
         connected.closeFuture().addListener(_ -> onClosed(connected));
         flush();
     }

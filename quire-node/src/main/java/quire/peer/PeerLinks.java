@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -19,6 +20,8 @@ import quire.model.Message;
 import quire.model.Network;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.peer.shaping.Shaper;
+import quire.protocol.LinkMessage;
 import quire.protocol.Messages;
 import quire.security.Tls;
 import quire.security.admission.Stranger;
@@ -53,6 +56,7 @@ public final class PeerLinks implements Network {
     private final Sockets sockets;
     private final PeerIdentities identities;
     private final Receiver receiver;
+    private final Shaper shaper;
     private final Frames frames = new Frames();
     private final Map<Integer, Address> addresses;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
@@ -78,6 +82,7 @@ public final class PeerLinks implements Network {
         this.identities = new PeerIdentities(seeds, tls == null ? (_, _) -> true : Tls::peerIs);
         this.addresses = new HashMap<>(seeds);
         this.receiver = receiver;
+        this.shaper = new Shaper(loop, this::probe);
     }
 
     public void listen() throws IOException {
@@ -103,7 +108,7 @@ public final class PeerLinks implements Network {
         } else if (!loop.inEventLoop()) {
             loop.execute(() -> send(node, message));
         } else if (addresses.containsKey(node)) {
-            link(node, message.lane()).send(message);
+            link(node, message.laneIn(topology)).send(message);
         }
     }
 
@@ -197,6 +202,38 @@ public final class PeerLinks implements Network {
             duplicates.put(greeting.from(), channel);
             channel.closeFuture().addListener(_ -> duplicates.remove(greeting.from(), channel));
         }
+    }
+
+    void deliver(Member from, Message message) {
+        switch (message) {
+            case LinkMessage.DelayProbe(long sentNanos) ->
+                send(from.node(), new LinkMessage.DelayReport(sentNanos, System.nanoTime()));
+            case LinkMessage.DelayReport(long sentNanos, long arrivedNanos) ->
+                shaper.onReport(from.node(), sentNanos, arrivedNanos);
+            default -> receiver.receive(from, message);
+        }
+    }
+
+    /** A node that gets no bulk bytes shows whether a queue is at this node's own way out. */
+    private void probe(IntSet busyNodes) {
+        busyNodes.forEach(node -> probe(link(node, Message.Lane.DATA)));
+        for (int node : topology.nodes().keySet()) {
+            if (!busyNodes.contains(node)
+                    && links.containsKey(node)
+                    && link(node, Message.Lane.DATA).isGreeted()) {
+                probe(link(node, Message.Lane.DATA));
+                return;
+            }
+        }
+    }
+
+    private static void probe(Link link) {
+        link.send(new LinkMessage.DelayProbe(System.nanoTime()));
+        link.flush();
+    }
+
+    Shaper shaper() {
+        return shaper;
     }
 
     Receiver receiver() {

@@ -19,11 +19,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -33,9 +35,12 @@ import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.Payload;
+import quire.model.Topology;
 import quire.protocol.ControlMessage;
 import quire.protocol.Messages;
 import quire.protocol.ReplicationMessage;
@@ -75,6 +80,45 @@ class PeerLinksTest {
 
         restarted.sendUntil(1, one, "2/21 " + PULL);
         one.sendUntil(2, restarted, "1/10 " + PULL);
+    }
+
+    @Test
+    void aQuietJournalOvertakesAHotOneWhoseEntriesArriveWholeAndInOrder() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Peer two = new Peer(2, 20, 5);
+        var journals = List.of(row(0, JournalKind.QUIET), row(1, JournalKind.HOT));
+        one.loop
+                .submit(() -> one.links.topologyChanged(new Topology(new TreeMap<>(), journals)))
+                .get();
+        for (JournalRow row : journals) {
+            one.links.send(2, append(row.id(), 0, 100));
+            two.await("append %d/0".formatted(row.id()));
+        }
+
+        one.loop.execute(() -> {
+            IntStream.rangeClosed(1, 20).forEach(position -> one.links.send(2, append(1, position, 500_000)));
+            one.links.send(2, append(0, 1, 100));
+        });
+
+        List<String> arrived = new ArrayList<>();
+        while (arrived.size() < 21) {
+            arrived.add(Objects.requireNonNull(two.seen.poll(30, TimeUnit.SECONDS)));
+        }
+        assertThat(arrived.getLast()).isEqualTo("append 1/20");
+        assertThat(arrived.remove("append 0/1")).isTrue();
+        assertThat(arrived)
+                .isEqualTo(IntStream.rangeClosed(1, 20)
+                        .mapToObj("append 1/%d"::formatted)
+                        .toList());
+    }
+
+    private static JournalRow row(int id, JournalKind kind) {
+        return new JournalRow(id, 1, 1, 1, List.of(1, 2), List.of(), JournalRow.NOBODY, 0, kind);
+    }
+
+    private static Message append(int journal, long position, int bytes) {
+        var entry = new Entry(position, 1, 9, new Payload.Batch(7, new byte[bytes]));
+        return new ReplicationMessage.Append(journal, 1, position, 1, 0, 0, 9, List.of(entry));
     }
 
     /** Losing a connection's last packets takes root, so this asks the kernel whether it would notice. */
@@ -227,7 +271,10 @@ class PeerLinksTest {
 
         @Override
         public void receive(Member from, Message message) {
-            seen.add(from.node() + "/" + from.incarnation() + " " + message);
+            seen.add(
+                    message instanceof ReplicationMessage.Append append
+                            ? "append " + append.journal() + "/" + append.position()
+                            : from.node() + "/" + from.incarnation() + " " + message);
         }
 
         @Override

@@ -149,7 +149,8 @@ public final class SimulatedNetwork {
             world.after(world.between(latency, 3 * World.SECOND), arrival);
             return;
         }
-        int link = (from * MAX_NODES + to) * LANES + message.lane().ordinal();
+        int link = (from * MAX_NODES + to) * LANES
+                + message.laneIn(sender.broker.cluster().topology()).ordinal();
         long delay = from == to ? 1 : world.random.nextLong(latency / 2, latency);
         lastArrival[link] = Math.max(lastArrival[link], world.now() + delay);
         world.after(lastArrival[link] - world.now(), arrival);

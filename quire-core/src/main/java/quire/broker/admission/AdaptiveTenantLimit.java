@@ -16,6 +16,7 @@ final class AdaptiveTenantLimit {
     /** A shorter delay than this isn't worth any throughput. */
     private static final double LEAST_TARGET_NANOS = 8e6;
 
+    private static final int LEAST_BYTES = 256 << 10;
     private static final int STANDING_TICKS = 5;
     private static final double TOLERANCE = 2;
     private static final double GROWTH = 1.25;
@@ -37,9 +38,9 @@ final class AdaptiveTenantLimit {
     private long commits;
     private long totalDelayNanos;
 
-    AdaptiveTenantLimit(int least, int most) {
-        this.least = least;
-        this.most = most;
+    AdaptiveTenantLimit(int windowBytes) {
+        this.least = Math.min(LEAST_BYTES, windowBytes / 4);
+        this.most = windowBytes / 2;
         this.bytes = least;
     }
 
@@ -84,7 +85,7 @@ final class AdaptiveTenantLimit {
     private void retarget(double measuredNanos) {
         if (wantedTicks > 0 && bytes > least) {
             // Whatever it admits, the delay that it can do nothing about is no longer than this one.
-            targetNanos = Math.min(targetNanos * FADING, measuredNanos);
+            targetNanos = Math.min(bytes < most ? targetNanos * FADING : targetNanos, measuredNanos);
         } else {
             targetNanos = Math.max(measuredNanos, (targetNanos + measuredNanos) / 2);
         }

@@ -6,22 +6,28 @@ import java.util.Map;
 /**
  * Bounds what a node has appended but not committed, and shares that between tenants. Since replication and the disk
  * hold no more than this, and a batch of each other tenant, a quiet tenant's write waits behind one window at most,
- * however long a hot tenant's backlog. Its size follows the {@link AdaptiveTenantLimit}.
+ * however long a hot tenant's backlog. A node has one for its hot journals and one for the rest.
  */
 public final class InFlightWindow {
     /** What a batch costs besides its bytes, so that tiny requests aren't free. */
     private static final int BATCH_COST = 1024;
 
-    private static final int LEAST_TENANT_LIMIT = 256 << 10;
-
     private final int maxBytes;
-    private final AdaptiveTenantLimit tenantLimit;
+    private final WindowSize size;
     private final Map<String, int[]> costByTenant = new HashMap<>();
     private long totalCost;
 
-    public InFlightWindow(int maxBytes) {
+    private InFlightWindow(int maxBytes, WindowSize size) {
         this.maxBytes = maxBytes;
-        this.tenantLimit = new AdaptiveTenantLimit(Math.min(LEAST_TENANT_LIMIT, maxBytes / 4), maxBytes / 2);
+        this.size = size;
+    }
+
+    public static InFlightWindow forQuietJournals(int maxBytes) {
+        return new InFlightWindow(maxBytes, new QuietWindowSize(maxBytes));
+    }
+
+    public static InFlightWindow forHotJournals(int maxBytes) {
+        return new InFlightWindow(maxBytes, new HotWindowSize(maxBytes));
     }
 
     static int costOf(byte[] batch) {
@@ -35,18 +41,18 @@ public final class InFlightWindow {
 
     /**
      * A tenant with nothing in the window always has room for one batch. Others may use their limit while the
-     * window has room, and an equal share of it once it is full. A refusal tells the limit that more is wanted.
+     * window has room, and an equal share of it once it is full. A refusal tells the size that more is wanted.
      */
     boolean hasRoomFor(String tenant) {
         int[] cost = costByTenant.get(tenant);
         if (cost == null) {
             return true;
         }
-        int size = Math.max(maxBytes / 4, 2 * tenantLimit.bytes());
-        if (cost[0] < tenantLimit.bytes() && (totalCost < size || cost[0] < size / costByTenant.size())) {
+        int total = size.totalBytes();
+        if (cost[0] < size.tenantBytes() && (totalCost < total || cost[0] < total / costByTenant.size())) {
             return true;
         }
-        tenantLimit.onHeldBack();
+        size.onHeldBack(cost[0]);
         return false;
     }
 
@@ -58,14 +64,15 @@ public final class InFlightWindow {
     void release(String tenant, int cost) {
         costByTenant.computeIfPresent(tenant, (_, held) -> (held[0] -= cost) == 0 ? null : held);
         totalCost -= cost;
+        size.onRelease(cost);
     }
 
-    /** @param delayNanos how long a batch took from its admission to its commit */
+    /** @param delayNanos how long a batch in a quiet journal took from its admission to its commit */
     public void onCommit(long delayNanos) {
-        tenantLimit.onCommit(delayNanos);
+        size.onCommit(delayNanos);
     }
 
     public void tick() {
-        tenantLimit.tick();
+        size.tick();
     }
 }

@@ -16,6 +16,7 @@ final class InFlightWrites {
 
     private final Replica replica;
     private final InFlightWindow window;
+    private final LongConsumer commitDelays;
     private final BooleanSupplier isDiskBacklogged;
     private final LongSupplier nanos;
     private final Telemetry telemetry;
@@ -27,12 +28,14 @@ final class InFlightWrites {
     InFlightWrites(
             Replica replica,
             InFlightWindow window,
+            LongConsumer commitDelays,
             BooleanSupplier isDiskBacklogged,
             LongSupplier nanos,
             Telemetry telemetry,
             LongConsumer ackLatencies) {
         this.replica = replica;
         this.window = window;
+        this.commitDelays = commitDelays;
         this.isDiskBacklogged = isDiskBacklogged;
         this.nanos = nanos;
         this.telemetry = telemetry;
@@ -62,7 +65,7 @@ final class InFlightWrites {
         long nowNanos = nanos.getAsLong();
         while (!appended.isEmpty() && appended.getFirst().end() <= replica.committedEnd()) {
             Appended done = release();
-            window.onCommit(nowNanos - done.admittedNanos());
+            commitDelays.accept(nowNanos - done.admittedNanos());
             long tookNanos = nowNanos - done.write().arrivedNanos();
             telemetry.acknowledged(done.write().topic().tenant(), done.write().batch(), tookNanos);
             ackLatencies.accept(tookNanos);

@@ -8,11 +8,13 @@ import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
 import quire.model.Catalog;
+import quire.model.JournalKind;
 import quire.partition.Sequencer;
 
 /** Makes each new leader's write path, over the limits that all of the node's leaders share. */
 public final class WritePathFactory {
-    private final InFlightWindow window;
+    private final InFlightWindow quietWindow;
+    private final InFlightWindow hotWindow;
     private final SpaceAdmission space;
     private final Catalog catalog;
     private final BooleanSupplier isDiskBacklogged;
@@ -21,14 +23,16 @@ public final class WritePathFactory {
     private final LongConsumer ackLatencies;
 
     public WritePathFactory(
-            InFlightWindow window,
+            InFlightWindow quietWindow,
+            InFlightWindow hotWindow,
             SpaceAdmission space,
             Catalog catalog,
             BooleanSupplier isDiskBacklogged,
             Host host,
             Telemetry telemetry,
             LongConsumer ackLatencies) {
-        this.window = window;
+        this.quietWindow = quietWindow;
+        this.hotWindow = hotWindow;
         this.space = space;
         this.catalog = catalog;
         this.isDiskBacklogged = isDiskBacklogged;
@@ -44,10 +48,27 @@ public final class WritePathFactory {
                 new Sequencer(journal.replica().state(), refusals.turnedAway()),
                 catalog,
                 space,
-                new InFlightWrites(
-                        journal.replica(), window, isDiskBacklogged, host::elapsedNanos, telemetry, ackLatencies),
+                inFlightWrites(journal),
                 new OutOfSequenceWrites(view, host.engine(), telemetry),
                 refusals,
                 host::elapsedNanos);
+    }
+
+    /** A hot journal's delays are mostly its wait for a link, which says nothing of what anyone else feels. */
+    private InFlightWrites inFlightWrites(LocalJournal journal) {
+        boolean isHot = journal.row().kind() == JournalKind.HOT;
+        return new InFlightWrites(
+                journal.replica(),
+                isHot ? hotWindow : quietWindow,
+                isHot ? _ -> {} : this::onQuietCommit,
+                isDiskBacklogged,
+                host::elapsedNanos,
+                telemetry,
+                isHot ? _ -> {} : ackLatencies);
+    }
+
+    private void onQuietCommit(long delayNanos) {
+        quietWindow.onCommit(delayNanos);
+        hotWindow.onCommit(delayNanos);
     }
 }

@@ -75,7 +75,8 @@ public final class Engine implements Broker {
     private final Telemetry telemetry;
     private final NodeMessenger messenger;
     private final SendScheduler scheduler;
-    private final InFlightWindow window;
+    private final InFlightWindow quietWindow;
+    private final InFlightWindow hotWindow;
     private final SpaceAdmission spaceAdmission;
     private final BacklogReads backlogReads;
     private final LocalPieces localPieces = new LocalPieces();
@@ -104,14 +105,22 @@ public final class Engine implements Broker {
         messenger = new NodeMessenger(config.self(), host, contact, store::headroom, telemetry);
         scheduler = new SendScheduler(host.engine());
 
-        window = new InFlightWindow(config.windowBytes());
+        quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
+        hotWindow = InFlightWindow.forHotJournals(config.windowBytes());
         spaceAdmission = new SpaceAdmission(cluster, this::stateIfInSync, messenger, messenger::nextRequestId);
         backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         history = new HistoryReader(
                 nodeId(), host, localPieces, backlogReads, cluster::topology, messenger::nextRequestId);
         catchUpBudget = new CatchUpBudget(config.catchUpBytesPerSecond(), config.copyReplyBytes());
         var writePaths = new WritePathFactory(
-                window, spaceAdmission, catalog, store::isBacklogged, host, telemetry, backlogReads::acknowledged);
+                quietWindow,
+                hotWindow,
+                spaceAdmission,
+                catalog,
+                store::isBacklogged,
+                host,
+                telemetry,
+                backlogReads::acknowledged);
         var leaders = new LeaderRoleAssembler(
                 messenger, host, writePaths, backlogReads, history, delays, telemetry, led, listeners);
         var assembler = new JournalAssembler(
@@ -251,7 +260,8 @@ public final class Engine implements Broker {
         catchUpBudget.tick(store.unflushedBytes());
         backlogReads.tick();
         history.tick();
-        window.tick();
+        quietWindow.tick();
+        hotWindow.tick();
         spaceAdmission.tick();
         journals.all().forEach(HostedJournal::tick);
         writes.tick();

@@ -11,7 +11,7 @@ class InFlightWindowTest {
     private static final int MIB = 1 << 20;
     private static final int BATCH = 16 << 10;
 
-    private final InFlightWindow window = new InFlightWindow(16 * MIB);
+    private final InFlightWindow window = InFlightWindow.forQuietJournals(16 * MIB);
 
     @Test
     void quietTenantsDoNotReserveRoomThatTheyDoNotUse() {
@@ -78,6 +78,15 @@ class InFlightWindowTest {
         flood(4, _ -> 200);
 
         assertThat(flood(20, bytes -> 2 + bytes / 50e3)).isLessThan(MIB);
+    }
+
+    @Test
+    void staysFullyOpenWhileThatDelaysNobody() {
+        flood(30, _ -> 50);
+
+        var held = IntStream.range(0, 600).map(_ -> flood(1, _ -> 50));
+
+        assertThat(held.min().orElseThrow()).isGreaterThanOrEqualTo(8 * MIB);
     }
 
     /** Returns what the flooding tenant held in the last tick. */

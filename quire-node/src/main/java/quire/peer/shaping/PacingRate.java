@@ -1,0 +1,121 @@
+package quire.peer.shaping;
+
+/**
+ * Seeks the rate of one bottleneck from below. It creeps up while it holds bytes back. When a queue stands, it pauses for
+ * as long as that takes to drain, and goes on a little slower.
+ */
+final class PacingRate {
+    private static final double SECOND = 1e9;
+
+    /** What may go at once, as time at the rate. It makes up for a late timer. */
+    private static final double BURST_SECONDS = 0.002;
+
+    private static final double FIRST_RATE = 25e6;
+    private static final double LEAST_RATE = 500e3;
+    private static final double MOST_RATE = 1e10;
+    private static final double CUT = 0.94;
+    private static final double STEEPEST_CUT = 0.5;
+    private static final double EMPHATIC_QUEUE_NANOS = 15e6;
+    private static final double SAME_RATE = 0.95;
+
+    private static final int MOST_FRUITLESS_CUTS = 8;
+    private static final long GIVING_UP_NANOS = 3_000_000_000L;
+
+    /** Growth a second. It is slow for a while after a cut, so that little has queued when the limit shows again. */
+    private static final double SLOW_GROWTH = 0.2;
+
+    private static final double FAST_GROWTH = 10;
+    private static final double SLOW_SECONDS = 0.6;
+    private static final double SECONDS_TO_DOUBLE_GROWTH = 0.15;
+    private static final long LONGEST_PAUSE_NANOS = 250_000_000;
+    private static final double LONG_AGO_SECONDS = 10;
+
+    private final QueueDetector queue;
+    private final SendHistory history = new SendHistory();
+    private double bytesPerSecond = FIRST_RATE;
+    private double credit = FIRST_RATE * BURST_SECONDS;
+    private boolean isHoldingBack;
+    private long updatedNanos;
+    private int fruitlessCuts;
+    private double rateBeforeCuts;
+    private double carriedPerSecond;
+
+    /** Counts only the time in which the rate was put to the test. */
+    private double secondsSinceCut = LONG_AGO_SECONDS;
+
+    PacingRate(long nowNanos) {
+        this.queue = new QueueDetector(nowNanos);
+        this.updatedNanos = nowNanos;
+    }
+
+    /** A probe that was sent then met so long a queue, which may be explained by another bottleneck. */
+    void observe(long sentNanos, long queueNanos, boolean isExplained) {
+        queue.observe(new QueueDetector.Sample(sentNanos, queueNanos, history.bytesBefore(sentNanos)), isExplained);
+    }
+
+    /** Brings it up to date, and returns how many bytes may go now. */
+    long refill(long nowNanos) {
+        double seconds = (nowNanos - updatedNanos) / SECOND;
+        updatedNanos = nowNanos;
+        if (queue.hasFoundQueue()) {
+            slowDown(nowNanos);
+        } else if (isHoldingBack && queue.isClear()) {
+            speedUp(seconds);
+        }
+        credit = Math.min(credit + bytesPerSecond * seconds, bytesPerSecond * BURST_SECONDS);
+        return Math.max(0, (long) credit);
+    }
+
+    /** @param wantedMore whether more would have gone but for this rate */
+    void spend(long bytes, boolean wantedMore) {
+        credit -= bytes;
+        history.add(updatedNanos, bytes);
+        isHoldingBack = wantedMore;
+    }
+
+    private void speedUp(double seconds) {
+        // A turn that came very late has shown nothing about the path.
+        double tested = Math.min(seconds, 0.02);
+        secondsSinceCut += tested;
+        double overdueSeconds = Math.max(0, secondsSinceCut - SLOW_SECONDS);
+        double growth = Math.min(FAST_GROWTH, SLOW_GROWTH * Math.pow(2, overdueSeconds / SECONDS_TO_DOUBLE_GROWTH));
+        bytesPerSecond = Math.min(MOST_RATE, bytesPerSecond * (1 + growth * tested));
+    }
+
+    private void slowDown(long nowNanos) {
+        long queueNanos = queue.queueNanos(nowNanos);
+        // A short queue can't have come from going far too fast, whatever a few probes say.
+        double steepestCut = Math.max(STEEPEST_CUT, 1 - queueNanos / EMPHATIC_QUEUE_NANOS / 2);
+        double carried = Math.clamp(queue.carriedPerSecond(), bytesPerSecond * steepestCut, bytesPerSecond);
+        // A bottleneck shows at the same rate each time. A queue that isn't ours shows at ever lower ones.
+        if (carried < SAME_RATE * carriedPerSecond) {
+            fruitlessCuts++;
+        } else {
+            fruitlessCuts = 0;
+            rateBeforeCuts = carried;
+        }
+        carriedPerSecond = carried;
+        if (fruitlessCuts == MOST_FRUITLESS_CUTS) {
+            giveUp(nowNanos);
+            return;
+        }
+        bytesPerSecond = Math.max(LEAST_RATE, carried * CUT);
+        secondsSinceCut = 0;
+        long pauseNanos = Math.min(queueNanos, LONGEST_PAUSE_NANOS);
+        credit = -bytesPerSecond * pauseNanos / SECOND;
+        queue.restartAt(nowNanos + pauseNanos);
+    }
+
+    /** Leaves it to TCP for a while, which shares a path with traffic that doesn't give way. */
+    private void giveUp(long nowNanos) {
+        bytesPerSecond = rateBeforeCuts;
+        carriedPerSecond = 0;
+        secondsSinceCut = LONG_AGO_SECONDS;
+        queue.ignoreUntil(nowNanos + GIVING_UP_NANOS);
+    }
+
+    /** Whether a decision is near, for which it needs frequent probes. */
+    boolean isAlert() {
+        return isHoldingBack || !queue.isClear();
+    }
+}

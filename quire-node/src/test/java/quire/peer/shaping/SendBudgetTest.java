@@ -1,0 +1,178 @@
+package quire.peer.shaping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the budget against a model of links that are first-in, first-out queues, 5 ms from nodes with other clocks. */
+class SendBudgetTest {
+    private static final long MILLI = 1_000_000;
+    private static final int IDLE_NODE = 2;
+
+    private record Report(long dueNanos, int node, long sentNanos, long arrivedNanos) {}
+
+    /** @param part of the time that the bottleneck was in use */
+    private record Result(double part, double queueP99Millis, double[] megabytesPerSecond) {}
+
+    private static final class Bottleneck {
+        double bytesPerNano;
+        double freeNanos;
+
+        Bottleneck(double megabits) {
+            bytesPerNano = megabits / 8000;
+        }
+
+        long queueNanos(long nowNanos) {
+            return (long) Math.max(0, freeNanos - nowNanos);
+        }
+
+        void carry(long bytes, long nowNanos) {
+            freeNanos = Math.max(freeNanos, nowNanos) + bytes / bytesPerNano;
+        }
+    }
+
+    private final Random random = new Random(1);
+    private final SendBudget budget = new SendBudget(0);
+    private final List<SendBudget.Flow> flows = List.of(budget.addFlow(0, 0), budget.addFlow(1, 0));
+    private final PriorityQueue<Report> reports = new PriorityQueue<>(Comparator.comparingLong(Report::dueNanos));
+    private final long[] lastReadNanos = new long[3];
+    private List<Bottleneck> paths = List.of();
+    private long nowNanos;
+
+    /** When the receiver reads a probe that has reached its machine. */
+    private LongUnaryOperator reading = arrived -> arrived + random.nextLong(MILLI);
+
+    /** What a flow wants to send. By default there is always more, as far as a window lets it in. */
+    private IntToLongFunction demand = flow -> paths.get(flow).queueNanos(nowNanos) > 250 * MILLI
+            ? 0
+            : Math.max(0, (1 << 20) - flows.get(flow).waitingBytes);
+
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 300, 1000, 10_000})
+    void fillsTheNodesOwnLinkAndLeavesNoQueue(int megabits) {
+        shareOneLink(megabits);
+        run(3);
+
+        Result result = run(20);
+
+        assertThat(result.part()).isGreaterThan(0.9);
+        assertThat(result.queueP99Millis()).isLessThan(4);
+        assertThat(result.megabytesPerSecond()[0]).isBetween(megabits / 20.0, megabits / 14.0);
+    }
+
+    @Test
+    void aNarrowPathToOneNodeDoesNotSlowTheOther() {
+        paths = List.of(new Bottleneck(100), new Bottleneck(1000), new Bottleneck(1000));
+        run(3);
+
+        Result result = run(20);
+
+        assertThat(result.part()).isGreaterThan(0.9);
+        assertThat(result.queueP99Millis()).isLessThan(4);
+        assertThat(result.megabytesPerSecond()[1]).isGreaterThan(110);
+    }
+
+    @Test
+    void spreadsLargeBatchesOutOnALinkThatIsHalfIdle() {
+        shareOneLink(200);
+        demand = _ -> nowNanos % (150 * MILLI) == 0 ? 1 << 20 : 0;
+        run(3);
+
+        Result result = run(20);
+
+        assertThat(result.part()).isGreaterThan(0.55);
+        assertThat(result.queueP99Millis()).isLessThan(6);
+    }
+
+    @Test
+    void followsALinkThatNarrowsAndWidensAgain() {
+        shareOneLink(2000);
+        run(5);
+
+        paths.getFirst().bytesPerNano /= 10;
+        run(3);
+        assertThat(run(5).queueP99Millis()).isLessThan(4);
+
+        paths.getFirst().bytesPerNano *= 10;
+        run(3);
+        assertThat(run(5).part()).isGreaterThan(0.85);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10, 40})
+    void aReceiverThatIsShortOfCpuIsNotTakenForAFullLink(int longestWaitMillis) {
+        shareOneLink(100_000);
+        reading = arrived -> arrived + random.nextLong(longestWaitMillis * MILLI);
+        demand = flow -> Math.min(200_000, (4 << 20) - flows.get(flow).waitingBytes);
+        run(3);
+
+        assertThat(run(30).megabytesPerSecond()[0]).isGreaterThan(190);
+    }
+
+    @Test
+    void trafficThatNeverGivesWayCannotStopAFlow() {
+        shareOneLink(1000);
+        run(3);
+
+        // Someone else's sawtooth, of a queue that grows to 100 ms and is then cut back.
+        reading = arrived -> arrived + arrived % (500 * MILLI) / 5;
+
+        assertThat(run(20).megabytesPerSecond()[0]).isGreaterThan(30);
+    }
+
+    private void shareOneLink(int megabits) {
+        var link = new Bottleneck(megabits);
+        paths = List.of(link, link, link);
+    }
+
+    private Result run(int seconds) {
+        List<Long> queues = new ArrayList<>();
+        double[] sent = new double[flows.size()];
+        double carried = 0;
+        for (int step = 0; step < seconds * 1000; step++) {
+            nowNanos += MILLI;
+            while (!reports.isEmpty() && reports.element().dueNanos() <= nowNanos) {
+                Report report = reports.remove();
+                budget.onReport(report.node(), report.sentNanos(), report.arrivedNanos());
+            }
+            flows.forEach(flow -> flow.waitingBytes += demand.applyAsLong(flow.node));
+            queues.add(paths.getFirst().queueNanos(nowNanos));
+            if (flows.stream().allMatch(flow -> flow.waitingBytes == 0)) {
+                continue;
+            }
+            budget.grant(nowNanos);
+            if (budget.takeProbe(nowNanos)) {
+                List.of(0, 1, IDLE_NODE).forEach(this::probe);
+            }
+            for (SendBudget.Flow flow : flows) {
+                long bytes = Math.min(flow.waitingBytes, flow.grantedBytes);
+                flow.waitingBytes -= bytes;
+                paths.get(flow.node).carry(bytes, nowNanos);
+                sent[flow.node] += bytes / 1e6 / seconds;
+                carried += paths.get(flow.node) == paths.getFirst() ? bytes : 0;
+            }
+        }
+        queues.sort(null);
+        return new Result(
+                carried / paths.getFirst().bytesPerNano / seconds / 1e9,
+                queues.get(queues.size() * 99 / 100) / 1e6,
+                sent);
+    }
+
+    private void probe(int node) {
+        long arrivedNanos = nowNanos + paths.get(node).queueNanos(nowNanos) + 5 * MILLI;
+        long readNanos = Math.max(lastReadNanos[node] + 1, reading.applyAsLong(arrivedNanos));
+        lastReadNanos[node] = readNanos;
+        long clockOffsetNanos = (node - 1) * 86_400_000 * MILLI;
+        reports.add(new Report(readNanos + 5 * MILLI, node, nowNanos, readNanos + clockOffsetNanos));
+    }
+}
