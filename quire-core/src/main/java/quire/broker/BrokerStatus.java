@@ -10,7 +10,7 @@ import quire.storage.Store;
  * @param notReady why the node isn't in sync on all its journals; empty if it is
  * @param warnings what an operator should know though the node works, each to follow the node's name
  * @param busiestTenants a bounded list, over the last few seconds
- * @param events the latest changes of leader and liveness in the whole cluster, and this node's own, oldest first
+ * @param events the latest moves, and changes of leader and liveness, in the whole cluster, and this node's own, oldest first
  */
 public record BrokerStatus(
         ServingState standing,
@@ -18,8 +18,7 @@ public record BrokerStatus(
         List<String> warnings,
         Store.Space space,
         List<ReplicaStatus> replicas,
-        Counters counters,
-        List<TenantLoad> busiestTenants,
+        Counters counters, Moves moves, List<TenantLoad> busiestTenants,
         List<Event> events) {
     public enum Role {
         LEADER,
@@ -84,6 +83,19 @@ public record BrokerStatus(
             long metadataBytes,
             Histogram ackLatency,
             Histogram failovers) {}
+
+    /**
+     * The moves of partitions into the journals that this node leads.
+     *
+     * @param received since the node started
+     * @param unfinished routed here, and not served yet
+     * @param stuck those of the unfinished that have been so for some seconds
+     * @param someStuck the first few of those
+     */
+    public record Moves(long received, int unfinished, int stuck, List<StuckMove> someStuck) {}
+
+    /** @param partition as TOPIC-INDEX */
+    public record StuckMove(String partition, int fromJournal, int toJournal) {}
 
     public record TenantLoad(String tenant, long bytesPerSecond) {}
 

@@ -1,5 +1,8 @@
 package quire.kafka;
 
+import java.util.Set;
+import quire.model.PieceIds;
+import quire.model.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +62,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private volatile Map<Integer, CompletableFuture<Void>> suspects = Map.of();
     private volatile ServingState standing = ServingState.SERVING;
 
-    volatile long lastCreatorId;
+    final Set<Route> unfinishedMoves = ConcurrentHashMap.newKeySet();
+volatile long lastCreatorId;
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
     final AtomicLong cancelledReads = new AtomicLong();
@@ -146,6 +150,22 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public void elect(int journal) {
         onEngine(() ->
                 apply(new Change.PutJournal(cluster.topology().journal(journal).withLeader(NODE))));
+    }
+
+    /** Commits a new route. No journal serves the partition until {@link #finishMove}. */
+    public Route beginMove(Topic topic, int index, int to) {
+        Route before = cluster.catalog().routeOf(topic, index);
+        Route route = before.movedTo(cluster.topology().journal(to), cluster.topology().journal(before.journal()));
+        unfinishedMoves.add(route);
+        change(new Change.PutRoute(route));
+        return route;
+    }
+
+    public void finishMove(Route route) {
+        onEngine(() -> {
+            unfinishedMoves.remove(route);
+            listeners.forEach(listener -> listener.moved(route.partitionId()));
+        });
     }
 
     /** Until the caller completes the result. */
@@ -241,8 +261,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     }
 
     private AppendResult commit(Topic topic, int partition, byte[] batch, long expectedOffset) {
-        InMemoryJournal journal = led.get(topic.birthJournal(partition));
-        if (journal == null) {
+        Route route = cluster.catalog().routeOf(topic, partition);
+InMemoryJournal journal = led.get(route.journal());
+if (journal == null || !journal.serves(route)) {
             return AppendResult.refused(Outcome.NOT_LEADER);
         }
         if (cluster.catalog().isDeleted(topic.number())) {
@@ -257,7 +278,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         if (outcome != Outcome.OK && outcome != Outcome.TIMED_OUT) {
             return AppendResult.refused(outcome);
         }
-        long baseOffset = log.append(id, batch, journal.epoch());
+        long baseOffset = log.append(id, batch, route.clientEpoch(journal.epoch()));
         listeners.forEach(listener -> listener.committed(id));
         return outcome == Outcome.OK
                 ? new AppendResult(outcome, baseOffset, log.startOffset)
@@ -328,8 +349,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         engine.shutdownNow();
     }
 
-    InMemoryJournal.Log log(long partitionId) {
-        return logs.computeIfAbsent(partitionId, _ -> new InMemoryJournal.Log());
+    InMemoryJournal.Log log(long pieceId) {
+return logs.computeIfAbsent(PieceIds.partitionOf(pieceId), _ -> new InMemoryJournal.Log());
     }
 
     <T> CompletableFuture<T> ask(Supplier<T> question) {

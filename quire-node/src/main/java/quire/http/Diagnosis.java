@@ -1,5 +1,8 @@
 package quire.http;
 
+import java.util.TreeMap;
+import quire.broker.BrokerStatus.StuckMove;
+import quire.broker.BrokerStatus.Moves;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,7 +28,9 @@ import quire.storage.Store;
 
 /** Works out from a {@link Survey} what is wrong, and who waits for whom. */
 final class Diagnosis {
-    private final Survey survey;
+    private static final int STUCK_MOVES_NAMED = 3;
+
+private final Survey survey;
     private final List<String> grave = new ArrayList<>();
     private final List<String> lesser = new ArrayList<>();
 
@@ -50,7 +55,8 @@ final class Diagnosis {
         }
         boolean hasMetadata = !survey.topology().nodes().isEmpty();
         checkWrites(journals);
-        nodes.forEach(this::checkNode);
+        checkMoves(journals);
+nodes.forEach(this::checkNode);
         checkCopies(journals);
         return new ClusterReport(
                 !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
@@ -184,6 +190,25 @@ final class Diagnosis {
                 .filter(journal -> journal.health() == Health.UNAVAILABLE)
                 .collect(Collectors.groupingBy(Journal::waitingFor, LinkedHashMap::new, Collectors.toList()))
                 .forEach((reason, stalled) -> grave.add("no writes to " + named(stalled) + ": " + reason));
+    }
+
+    /** Such a partition has left one journal and not reached the other, though the other may be healthy. */
+    private void checkMoves(List<Journal> journals) {
+        List<Moves> reported = new TreeMap<>(survey.reports()).values().stream().map(report -> report.engine().moves()).filter(Objects::nonNull).toList();
+        int stuck = reported.stream().mapToInt(Moves::stuck).sum();
+        List<StuckMove> named = reported.stream().flatMap(moves -> moves.someStuck().stream()).limit(STUCK_MOVES_NAMED).toList();
+        for (StuckMove move : named) {
+            String cause = journals.stream()
+                    .filter(journal -> journal.id() == move.fromJournal() || journal.id() == move.toJournal())
+                    .filter(journal -> !journal.waitingFor().isEmpty())
+                    .map(journal -> "it goes on once journal " + journal.id() + " takes writes")
+                    .findFirst()
+                    .orElse("see \"A partition is stuck between journals\" in the runbook");
+            grave.add("no reads or writes of %s, which is stuck on its way from journal %d to %d; %s".formatted(move.partition(), move.fromJournal(), move.toJournal(), cause));
+        }
+        if (stuck > named.size()) {
+            grave.add("more partitions are stuck between journals, " + stuck + " in all");
+        }
     }
 
     private void checkCopies(List<Journal> journals) {

@@ -38,6 +38,7 @@ final class Metrics {
         metrics.groups(node.groups());
         metrics.traffic(report.engine());
         metrics.replication(report.engine().counters());
+metrics.moves(report.engine().moves());
         metrics.out.counter("quire.peer.sent.bytes", node.peerSentBytes(), "Sent to other nodes, mostly to replicate.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());
@@ -117,6 +118,12 @@ final class Metrics {
         out.counter("quire.copied.bytes", counters.copiedBytes(), "Copied for replicas too far behind to follow.");
         out.counter("quire.metadata.commits", counters.metadataCommits(), "Controller commits applied here.");
         out.counter("quire.metadata.bytes", counters.metadataBytes(), "The size of those commits.");
+    }
+
+    private void moves(BrokerStatus.Moves moves) {
+        out.counter("quire.partition.moves", moves.received(), "Partitions moved into journals that this node leads.");
+        out.gauge("quire.partition.moves.unfinished", moves.unfinished(), "Those that it doesn't serve yet.");
+        out.gauge("quire.partition.moves.stuck", moves.stuck(), "Those that have been unfinished for some seconds.");
     }
 
     private void journal(ReplicaStatus replica, ClusterState cluster) {

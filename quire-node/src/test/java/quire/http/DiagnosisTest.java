@@ -1,5 +1,6 @@
 package quire.http;
 
+import quire.broker.BrokerStatus.StuckMove;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,16 @@ class DiagnosisTest {
         assertThat(report.health()).isEqualTo(Health.HEALTHY);
         assertThat(report.problems()).isEmpty();
         assertThat(report.controller()).isEqualTo(1);
+    }
+
+    @Test
+    void aPartitionThatIsStuckBetweenHealthyJournalsIsNamed() {
+        ClusterReport report = scene.stuck(1, 40, new StuckMove("acme.orders-3", 1, 0)).diagnose();
+
+        assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
+        assertThat(report.problems()).hasSize(2);
+        assertThat(report.problems().getFirst()).contains("acme.orders-3", "from journal 1 to 0");
+        assertThat(report.problems().getLast()).contains("40 in all");
     }
 
     @Test

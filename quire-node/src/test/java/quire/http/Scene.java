@@ -26,7 +26,8 @@ import quire.storage.StoreStats;
 /** A cluster as a survey might find it. At first all is well; nodes 1 to 3 are controllers, and 1 leads them. */
 final class Scene {
     private static final List<Integer> CONTROLLERS = List.of(1, 2, 3);
-    private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, Map.of());
+    private static final BrokerStatus.Moves NO_MOVES = new BrokerStatus.Moves(0, 0, 0, List.of());
+private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, Map.of());
 
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, Address> addresses = new TreeMap<>();
@@ -94,14 +95,22 @@ final class Scene {
     }
 
     Scene fill(int id) {
+        return amend(id, Store.Space.FULL, NO_MOVES);
+    }
+
+    Scene stuck(int id, int count, BrokerStatus.StuckMove example) {
+        return amend(id, Store.Space.ENOUGH, new BrokerStatus.Moves(count, count, count, List.of(example)));
+    }
+
+    private Scene amend(int id, Store.Space space, BrokerStatus.Moves moves) {
         reports.computeIfPresent(id, (_, was) -> {
             var engine = new BrokerStatus(
                     ServingState.SERVING,
                     List.of(),
                     List.of(),
-                    Store.Space.FULL,
+                    space,
                     List.of(),
-                    was.engine().counters(),
+                    was.engine().counters(), moves,
                     List.of(),
                     List.of());
             return new NodeReport(id, 0, List.of(), List.of(), engine, was.quorum(), was.storage());
@@ -126,7 +135,7 @@ final class Scene {
         Histogram none = new Histogram.Recorder().snapshot();
         var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, none, none);
         var engine = new BrokerStatus(
-                standing, List.of(), List.of(), Store.Space.ENOUGH, List.of(replicas), counters, List.of(), List.of());
+                standing, List.of(), List.of(), Store.Space.ENOUGH, List.of(replicas), counters, NO_MOVES, List.of(), List.of());
         return new NodeReport(
                 id,
                 0,

@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.broker.status.MoveMonitor;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -150,8 +151,10 @@ public final class Engine implements Broker {
 
         leadershipWait =
                 new PreferredLeadershipWait(nodeId(), () -> store.stats().logBytes());
-        status = new NodeStatusTracker(nodeId(), notices, leadershipWait, telemetry, host::elapsedNanos);
-        store.listen(journals);
+        var moves = new MoveMonitor(nodeId(), cluster, journals::arriving, text -> telemetry.timeline().noteMoves(text, host.elapsedNanos()));
+status = new NodeStatusTracker(nodeId(), notices, leadershipWait, telemetry, moves, host::elapsedNanos);
+        journals.onRouted(status::onRouted);
+store.listen(journals);
     }
 
     private @Nullable HostedJournal hosted(int journal) {

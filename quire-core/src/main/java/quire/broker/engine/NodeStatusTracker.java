@@ -1,5 +1,7 @@
 package quire.broker.engine;
 
+import quire.model.Route;
+import quire.broker.status.MoveMonitor;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +24,8 @@ final class NodeStatusTracker {
     private final RegistrationNotices notices;
     private final PreferredLeadershipWait leadershipWait;
     private final Telemetry telemetry;
-    private final LongSupplier nanos;
+    private final MoveMonitor moves;
+private final LongSupplier nanos;
     private final SpaceNotices spaceNotices = new SpaceNotices(this::note);
     private volatile ServingState state = ServingState.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
@@ -31,13 +34,13 @@ final class NodeStatusTracker {
             int self,
             RegistrationNotices notices,
             PreferredLeadershipWait leadershipWait,
-            Telemetry telemetry,
-            LongSupplier nanos) {
+            Telemetry telemetry, MoveMonitor moves, LongSupplier nanos) {
         this.self = self;
         this.notices = notices;
         this.leadershipWait = leadershipWait;
         this.telemetry = telemetry;
-        this.nanos = nanos;
+        this.moves = moves;
+this.nanos = nanos;
     }
 
     /** Any thread may call it. */
@@ -69,6 +72,14 @@ final class NodeStatusTracker {
     void tick(Store.Space spaceNow, long headroom) {
         space = spaceNow;
         spaceNotices.tick(space, headroom);
+moves.tick();
+    }
+
+    /** A node that is starting learns of every move that was ever made. */
+    void onRouted(Route route) {
+        if (state != ServingState.STARTING) {
+            moves.onRouted(route);
+        }
     }
 
     private void note(String text) {
@@ -91,7 +102,7 @@ final class NodeStatusTracker {
                 notices.duplicates(),
                 space,
                 replicas,
-                telemetry.counters(),
+                telemetry.counters(), moves.report(),
                 telemetry.busiestTenants(),
                 telemetry.timeline().events(nanos.getAsLong()));
     }

@@ -1,5 +1,6 @@
 package quire.broker.move;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +82,11 @@ public final class JournalMoves {
         return continuer.awaits(partitionId);
     }
 
-    public void onApplied(Entry entry) {
+    public List<Route> arriving() {
+return continuer.awaited();
+}
+
+public void onApplied(Entry entry) {
         switch (entry.payload()) {
             // A follower may hear of the route before it applies the batch that opened the partition.
             case Payload.Batch(long id, byte[] bytes) when Batches.baseOffset(bytes) == 0 -> sealer.reconsider(id);

@@ -84,7 +84,11 @@ final class PieceContinuer {
         }
     }
 
-    boolean awaits(long partitionId) {
+    List<Route> awaited() {
+return List.copyOf(awaited.values());
+}
+
+boolean awaits(long partitionId) {
         return !awaited.isEmpty() && awaited.containsKey(partitionId);
     }
 

@@ -1,5 +1,7 @@
 package quire.broker.status;
 
+import java.util.stream.Stream;
+import java.util.Comparator;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.slf4j.Logger;
@@ -13,11 +15,15 @@ import quire.model.Topology;
 public final class Timeline {
     private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
     private static final int EVENTS_KEPT = 100;
-    private static final int JOURNALS_NAMED = 4;
+    private static final int MOVES_KEPT = 30;
+private static final int JOURNALS_NAMED = 4;
 
     private record Noted(long atNanos, String text, boolean own) {}
 
     private final ArrayDeque<Noted> events = new ArrayDeque<>();
+
+/** Apart, since moves go on all day, and must not push out the last failover. */
+private final ArrayDeque<Noted> moves = new ArrayDeque<>();
 
     /** One line for each node that came or went, and one for all the leaders that changed. */
     public void noteChanges(Topology before, Topology after, long nowNanos) {
@@ -54,23 +60,27 @@ public final class Timeline {
 
     /** Something that only this node knows. */
     public void noteOwn(String text, long nowNanos) {
-        keep(new Noted(nowNanos, text, true));
+        keep(new Noted(nowNanos, text, true), events, EVENTS_KEPT);
+}
+
+public void noteMoves(String text, long nowNanos) {
+keep(new Noted(nowNanos, text, false), moves, MOVES_KEPT);
     }
 
     private void note(String text, long nowNanos) {
-        keep(new Noted(nowNanos, text, false));
+        keep(new Noted(nowNanos, text, false), events, EVENTS_KEPT);
     }
 
-    private void keep(Noted event) {
-        LOG.info(event.text());
-        events.add(event);
-        if (events.size() > EVENTS_KEPT) {
-            events.remove();
+    private static void keep(Noted event, ArrayDeque<Noted> kept, int most) {
+LOG.info(event.text());
+kept.add(event);
+if (kept.size() > most) {
+kept.remove();
         }
     }
 
     public List<Event> events(long nowNanos) {
-        return events.stream()
+        return Stream.concat(events.stream(), moves.stream()).sorted(Comparator.comparingLong(event -> event.atNanos() - nowNanos))
                 .map(event -> new Event((nowNanos - event.atNanos()) / 1_000_000, event.text(), event.own()))
                 .toList();
     }

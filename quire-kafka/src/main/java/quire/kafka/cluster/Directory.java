@@ -28,6 +28,9 @@ import quire.model.Topology;
 public final class Directory {
     public static final int NO_EPOCH = -1;
 
+/** How long a fetch or a look-up waits for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
+public static final int EARLY_MILLIS = 300;
+
     private static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
     private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
     private static final Location CLIENT_IS_AHEAD = new Location.Elsewhere(Errors.UNKNOWN_LEADER_EPOCH);
@@ -37,7 +40,8 @@ public final class Directory {
 
     private final Broker broker;
     private final SharedSync sync;
-    private final Caller caller;
+    private final Arrivals arrivals;
+private final Caller caller;
 
     /** @param leaderEpoch the one that the client knows, or {@link #NO_EPOCH} */
     public record Question(PartitionRef partition, int leaderEpoch) {}
@@ -45,18 +49,20 @@ public final class Directory {
     public record LeaderHint(NodeInfo node, int epoch) {}
 
     public Directory(Broker broker) {
-        this(broker, new SharedSync(broker), Caller.ANYONE);
+        this(broker, new SharedSync(broker), new Arrivals(), Caller.ANYONE);
+broker.listen(arrivals);
     }
 
-    private Directory(Broker broker, SharedSync sync, Caller caller) {
+    private Directory(Broker broker, SharedSync sync, Arrivals arrivals, Caller caller) {
         this.broker = broker;
         this.sync = sync;
+this.arrivals = arrivals;
         this.caller = caller;
     }
 
     /** A view that has no topics but the caller's. */
     public Directory seenBy(Caller viewer) {
-        return viewer == caller ? this : new Directory(broker, sync, viewer);
+        return viewer == caller ? this : new Directory(broker, sync, arrivals, viewer);
     }
 
     public Caller caller() {
@@ -115,23 +121,29 @@ public final class Directory {
         return clientEpoch < epoch ? CLIENT_IS_BEHIND : CLIENT_IS_AHEAD;
     }
 
-    /** The partition's topic, if this node has been elected to lead it, though it may not be serving it yet. */
-    public @Nullable Topic topicIfElectedHere(PartitionRef partition) {
+    /**
+     * The partition's topic, if the engine will hold a write that it can't take yet. That is so if this node has been
+     * elected to lead the partition, or has just passed it on to a leader that may not have heard.
+     */
+    public @Nullable Topic topicIfWritesWait(PartitionRef partition) {
         Topic topic = topicWith(partition);
         if (topic == null) {
             return null;
         }
-        return isElectedTo(catalog().routeOf(topic, partition.index()).journal()) ? topic : null;
+        Route route = catalog().routeOf(topic, partition.index());
+        return isElectedTo(route.journal()) || (route.hasMoved() && isElectedTo(route.from())) ? topic : null;
     }
 
-    /** The partition's topic, if it last moved out of a journal led here. Its next leader may not have heard yet. */
-    public @Nullable Topic topicIfMovedFromHere(PartitionRef partition) {
-        return topicWith(partition) instanceof Topic topic
-                        && catalog().routeOf(topic, partition.index()) instanceof Route route
-                        && route.hasMoved()
-                        && isElectedTo(route.from())
-                ? topic
-                : null;
+    /** The partition's route, if this node is to lead it: by its own metadata, or by a client's that is newer. */
+    public @Nullable Route routeIfExpectedHere(PartitionRef partition, int clientEpoch) {
+        Topic topic = topicWith(partition);
+        if (topic == null) {
+            return null;
+        }
+        Routing routing = broker.cluster().routing();
+        Route route = routing.routes().of(topic, partition.index());
+        JournalRow row = routing.topology().journal(route.journal());
+        return row.leader() == broker.nodeId() || clientEpoch > route.clientEpoch(row.epoch()) ? route : null;
     }
 
     private boolean isElectedTo(int journal) {
@@ -151,7 +163,8 @@ public final class Directory {
         Route route = routing.routes().of(topic, partition.index());
         JournalRow row = routing.topology().journal(route.journal());
         NodeInfo leader = routing.topology().node(row.leader());
-        return leader != null && leader.isRunning() ? new LeaderHint(leader, route.clientEpoch(row.epoch())) : null;
+        // A deleted topic has no routes, so it would seem to be back where it was born.
+return leader != null && leader.isRunning() && !catalog().isDeleted(topic.number()) ? new LeaderHint(leader, route.clientEpoch(row.epoch())) : null;
     }
 
     /**
@@ -214,6 +227,17 @@ public final class Directory {
      */
     public CompletableFuture<List<Location>> locateForCertain(List<Question> questions, Executor executor) {
         List<Location> found = locateAll(questions, false);
+        if (!found.contains(NOT_LEADER)) {
+            return makeCertain(questions, found, executor);
+        }
+        return arrivals.await(questions, this::isEarly, executor).thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
+    }
+
+    private boolean isEarly(Question question) {
+        return locate(question.partition(), question.leaderEpoch()).equals(NOT_LEADER) && routeIfExpectedHere(question.partition(), question.leaderEpoch()) != null;
+    }
+
+    private CompletableFuture<List<Location>> makeCertain(List<Question> questions, List<Location> found, Executor executor) {
         if (found.stream().noneMatch(Location.Unknown.class::isInstance)) {
             return confirm(found, executor);
         }

@@ -38,7 +38,7 @@ final class Cursor {
     boolean forgotten;
     /** Set by a {@link LeadershipAudit}, until the client has been told. */
     boolean leaderInDoubt;
-    /** Until when it may wait for this node to start serving a journal that it has been elected to; 0 if it doesn't. */
+    /** Until when it may wait for this node to start serving its partition; 0 if it doesn't. */
     long earlyUntilNanos;
     /** Its part of the reply being put together. */
     @Nullable

@@ -1,5 +1,6 @@
 package quire.kafka.fetch;
 
+import quire.model.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,8 +19,7 @@ import quire.model.Topic;
 
 /** What one {@link Poll} would say if it answered now: a {@link Portion} for each cursor that has news or an error. */
 final class Draft {
-    /** How long an early cursor, one that came before this node began to serve its journal, waits for that. */
-    static final int EARLY_MILLIS = 300;
+    
 
     private static final Comparator<Portion> AS_LISTED = Comparator.comparingInt(portion -> portion.cursor.listedAt);
 
@@ -76,25 +76,27 @@ final class Draft {
         switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {
             case Location.Here here -> examine(cursor, here);
             case Location.Elsewhere(Errors error)
-            when error == Errors.NOT_LEADER_OR_FOLLOWER && waitsForTakeover(cursor) -> early.add(cursor);
+            when error == Errors.NOT_LEADER_OR_FOLLOWER && waitsForArrival(cursor) -> early.add(cursor);
             case Location.Elsewhere(Errors error) -> fail(portionOf(cursor), error);
             case Location.Unknown _ -> doubtful.add(portionOf(cursor));
         }
     }
 
     /**
-     * A consumer that follows a hint is often here before the new epoch has committed. A refusal could name no newer
-     * leader, so each of the journal's consumers would back off and ask for metadata.
+     * A consumer that follows a hint is often here before the new epoch or the handoff has committed. A refusal could name
+     * no newer leader, so it would back off and ask for metadata. One that was here already waits in the same way while its
+     * partition passes between two of this node's journals.
      */
-    private boolean waitsForTakeover(Cursor cursor) {
-        Topic topic = session.directory.topicIfElectedHere(cursor.partition);
-        if (topic == null) {
+    private boolean waitsForArrival(Cursor cursor) {
+        Route route = session.directory.routeIfExpectedHere(cursor.partition, cursor.leaderEpoch);
+        if (route == null) {
+            cursor.earlyUntilNanos = 0;
             return false;
         }
-        if (cursor.watch == null) {
-            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(EARLY_MILLIS);
-            session.watches.attach(cursor, session.directory.catalog().routeOf(topic, cursor.partition.index()));
+        if (cursor.earlyUntilNanos == 0 && (cursor.watch == null || route.hasMoved())) {
+            cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Directory.EARLY_MILLIS);
         }
+        session.watches.attach(cursor, route);
         return cursor.earlyUntilNanos != 0 && System.nanoTime() - cursor.earlyUntilNanos < 0;
     }
 
@@ -204,12 +206,16 @@ final class Draft {
         return FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
     }
 
-    /** The reply to a full fetch may leave out no partition. */
+    /** The reply to a full fetch may leave out no partition, so it repeats what the client last heard, if anything. */
     private void putOffEarlyCursors() {
         for (Cursor cursor : early) {
             if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
                 session.enqueue(cursor);
-                if (full) {
+                if (full && cursor.toldNextOffset >= 0) {
+                    Portion unchanged = portionOf(cursor);
+                    unchanged.startOffset = cursor.toldStartOffset;
+                    unchanged.nextOffset = cursor.toldNextOffset;
+                } else if (full) {
                     fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
                 }
             }

@@ -1,6 +1,7 @@
 package quire.kafka.fetch;
 
 import java.util.List;
+import quire.kafka.cluster.Directory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
@@ -134,7 +135,7 @@ final class Poll implements Runnable {
             answer();
         } else {
             if (!deadlineSet) {
-                setDeadline(draft.hasEarlyCursors() ? Math.min(maxWaitMillis, Draft.EARLY_MILLIS) : maxWaitMillis);
+                setDeadline(draft.hasEarlyCursors() ? Math.min(maxWaitMillis, Directory.EARLY_MILLIS) : maxWaitMillis);
             }
             become(State.PARKED);
         }

@@ -148,9 +148,7 @@ final class ProduceCall {
                 case Location.Elsewhere(Errors error) -> {
                     // A client that follows a hint is often here before the new epoch has committed. The engine holds
                     // its write, since a refusal that names no newer leader would cost it a whole retry backoff.
-                    if (directory.topicIfElectedHere(write.partition) instanceof Topic topic) {
-                        append(write, batch, topic);
-                    } else if (directory.topicIfMovedFromHere(write.partition) instanceof Topic topic) {
+                    if (directory.topicIfWritesWait(write.partition) instanceof Topic topic) {
                         append(write, batch, topic);
                     } else {
                         refuseForNow(write, batch, error);

@@ -1,5 +1,6 @@
 package quire.kafka.query;
 
+import quire.model.Catalog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.AbstractList;
@@ -29,7 +30,8 @@ import quire.model.Topology;
 final class MetadataReply {
     private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
-    private final Topology topology;
+    private final Catalog catalog;
+private final Topology topology;
     private final Routes routes;
     private final NamelessTopics nameless = new NamelessTopics();
     private final MetadataResponseData response = new MetadataResponseData();
@@ -38,7 +40,8 @@ final class MetadataReply {
     /** The topics must have been read from the catalog already, so that the topology has all their journals. */
     MetadataReply(Directory directory) {
         Routing routing = directory.broker().cluster().routing();
-        topology = routing.topology();
+        catalog = directory.catalog();
+topology = routing.topology();
         routes = routing.routes();
         List<NodeInfo> nodes = ClusterApis.advertised(topology);
         response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, nodes));
@@ -58,12 +61,14 @@ final class MetadataReply {
     }
 
     void add(Topic topic) {
+// Its routes go with it, and without them its epochs would be false.
+boolean isGone = catalog.isDeleted(topic.number());
         response.topics()
                 .add(new MetadataResponseTopic()
                         .setName(topic.name())
                         .setTopicId(TopicIds.of(topic))
                         .setIsInternal(InternalTopics.contains(topic.name()))
-                        .setPartitions(new Partitions(topic)));
+                        .setErrorCode((isGone ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code()).setPartitions(isGone ? List.of() : new Partitions(topic)));
     }
 
     void addMissing(MetadataRequestTopic wanted, Errors error, short version) {

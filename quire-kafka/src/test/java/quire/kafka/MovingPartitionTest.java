@@ -1,0 +1,154 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.fetch;
+import static quire.kafka.Requests.partitions;
+import static quire.kafka.Requests.values;
+import static quire.kafka.Requests.write;
+import static quire.kafka.TestServer.await;
+
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quire.model.Route;
+import quire.model.Topic;
+
+/** What clients see while partition 0 moves. Journals 0 and 1 are led here, and journal 2 elsewhere. */
+class MovingPartitionTest {
+    private static final String ORDERS = "shop.orders";
+    private static final int OTHER_NODE = 2;
+    private static final int ELSEWHERE = 2;
+
+    private final TestServer node = new TestServer(4 << 20);
+    private final Topic topic = node.broker.createTopic(ORDERS, 2);
+    private final RawClient consumer = new RawClient(node.port);
+    private final RawClient producer = new RawClient(node.port);
+
+    @BeforeEach
+    void leadOneJournalElsewhere() {
+        node.broker.addNode(OTHER_NODE, 1234);
+        node.broker.setLeader(ELSEWHERE, OTHER_NODE);
+    }
+
+    @AfterEach
+    void stop() {
+        consumer.close();
+        producer.close();
+        node.close();
+    }
+
+    @Test
+    void aParkedFetchIsSentOnWithAHintOfAHigherEpoch() {
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));
+
+        var refusal = partitions(reply()).getFirst();
+        assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(refusal.currentLeader().leaderId()).isEqualTo(OTHER_NODE);
+        assertThat(refusal.currentLeader().leaderEpoch()).isEqualTo(2);
+    }
+
+    @Test
+    void aSessionThatNeverNamesThePartitionAgainIsToldThatItHasLeft() {
+        var first = consumer.call(fetch(topic, 0).setSessionEpoch(0).setMaxWaitMs(0), FetchResponseData.class);
+
+        node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));
+
+        consumer.send(fetch(topic).setSessionId(first.sessionId()).setSessionEpoch(1));
+        assertThat(partitions(reply()).getFirst().currentLeader().leaderId()).isEqualTo(OTHER_NODE);
+    }
+
+    @Test
+    void aFetchDoesNotNoticeAMoveBetweenTwoJournalsLedHere() {
+        consumer.call(fetch(topic, 0).setMaxWaitMs(0), FetchResponseData.class);
+        Route route = node.broker.beginMove(topic, 0, 1);
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.finishMove(route);
+        write(producer, ORDERS, 0, batch("paid"));
+
+        assertThat(values(reply())).containsExactly("paid");
+    }
+
+    @Test
+    void aReplyForItsNeighbourDoesNotRefuseAPartitionThatIsBetweenTwoJournalsLedHere() {
+        consumer.call(fetch(topic, 0, 0).setMaxWaitMs(0), FetchResponseData.class);
+        write(producer, ORDERS, 1, batch("neighbour"));
+        node.broker.beginMove(topic, 0, 1);
+
+        var response = consumer.call(fetch(topic, 0, 0), FetchResponseData.class);
+
+        assertThat(values(response)).containsExactly("neighbour");
+        assertThat(partitions(response)).extracting("errorCode").containsExactly((short) 0, (short) 0);
+    }
+
+    @Test
+    void aFetchThatKnowsOfAMoveBeforeThisNodeWaitsForIt() {
+        write(producer, ORDERS, 0, batch("paid"));
+        node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));
+        FetchRequestData request = fetch(topic, 0);
+        request.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(3);
+        consumer.send(request);
+        awaitParked();
+
+        node.broker.finishMove(node.broker.beginMove(topic, 0, 1));
+
+        assertThat(values(reply())).containsExactly("paid");
+    }
+
+    @Test
+    void aLookUpWaitsForTheHandoff() {
+        write(producer, ORDERS, 0, batch("paid"));
+        Route route = node.broker.beginMove(topic, 0, 1);
+        long lookups = node.broker.leadershipLookups.get();
+        consumer.send(latestOffset());
+        await("the look-up has begun", () -> node.broker.leadershipLookups.get() > lookups);
+
+        node.broker.finishMove(route);
+
+        assertThat(listed()).extracting("errorCode", "offset", "leaderEpoch").containsExactly((short) 0, 1L, 2);
+    }
+
+    @Test
+    void aMoveThatIsStuckEndsInRetriableRefusalsAndNeverInOutOfRange() {
+        node.broker.beginMove(topic, 0, 1);
+
+        consumer.send(latestOffset());
+        assertThat(Errors.forCode(listed().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        var fetched = partitions(consumer.call(fetch(topic, 7), FetchResponseData.class));
+        assertThat(Errors.forCode(fetched.getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    private static ListOffsetsRequestData latestOffset() {
+        var partition = new ListOffsetsPartition().setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP);
+        return new ListOffsetsRequestData()
+                .setReplicaId(-1)
+                .setTopics(List.of(new ListOffsetsTopic().setName(ORDERS).setPartitions(List.of(partition))));
+    }
+
+    private ListOffsetsPartitionResponse listed() {
+        return consumer.receive(ListOffsetsResponseData.class).topics().getFirst().partitions().getFirst();
+    }
+
+    private FetchResponseData reply() {
+        return consumer.receive(FetchResponseData.class);
+    }
+
+    private void awaitParked() {
+        await("the fetch is parked", () -> node.stats().parkedFetches() == 1);
+    }
+}

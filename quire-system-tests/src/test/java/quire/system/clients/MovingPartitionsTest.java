@@ -1,0 +1,109 @@
+package quire.system.clients;
+
+import java.io.UncheckedIOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.LongDeserializer;
+import org.apache.kafka.common.serialization.LongSerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import quire.http.Access;
+import quire.http.ApiClient;
+import quire.model.Address;
+import quire.system.Await;
+import quire.system.TestCluster;
+
+/** Stock clients write and read while their partitions go round the nodes. */
+@Execution(ExecutionMode.CONCURRENT)
+class MovingPartitionsTest {
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+    private static final int MOVES = 6;
+
+    @RegisterExtension
+    static final TestCluster CLUSTER = TestCluster.ofNodes(3);
+
+    @Test
+    void theJavaClientWritesEachMessageOnceAndReadsThemInOrderInRisingEpochs() throws Exception {
+        var partition = new TopicPartition("acme.moving", 0);
+        CLUSTER.createTopic(partition.topic(), 1);
+        Map<String, Object> settings = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "auto.offset.reset", "none");
+        List<Future<RecordMetadata>> acknowledgements = new ArrayList<>();
+        List<ConsumerRecord<Long, Long>> read = new ArrayList<>();
+        try (var producer = new KafkaProducer<>(settings, new LongSerializer(), new LongSerializer());
+                var consumer = new KafkaConsumer<>(settings, new LongDeserializer(), new LongDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            for (int move = 0; move <= MOVES; move++) {
+                var moving = move < MOVES
+                        ? CompletableFuture.runAsync(() -> moveToNextNode(partition.topic()), Thread::startVirtualThread)
+                        : CompletableFuture.completedFuture(null);
+                do {
+                    long value = acknowledgements.size();
+                    acknowledgements.add(producer.send(new ProducerRecord<>(partition.topic(), value)));
+                    consumer.poll(Duration.ofMillis(1)).forEach(read::add);
+                } while (!moving.isDone());
+                moving.join();
+                producer.flush();
+            }
+            Await.until("all has been read", PATIENCE, () -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(read::add);
+                return read.size() >= acknowledgements.size();
+            });
+        }
+
+        List<Long> expected = LongStream.range(0, acknowledgements.size()).boxed().toList();
+        assertThat(acknowledgements).extracting(ack -> ack.get().offset()).isEqualTo(expected);
+        assertThat(read.stream().map(ConsumerRecord::value).toList()).isEqualTo(expected);
+        assertThat(read.stream().map(record -> record.leaderEpoch().orElseThrow()).toList()).isSorted();
+        assertThat(read.getLast().leaderEpoch().orElseThrow()).isGreaterThan(MOVES);
+    }
+
+    @Test
+    void librdkafkaAndKafkajsCarryOnInTheirGroups() throws Exception {
+        try (var kcat = new Application(StockClient.KCAT, CLUSTER, false);
+                var python = new Application(StockClient.PYTHON, CLUSTER, false);
+                var kafkajs = new Application(StockClient.KAFKAJS, CLUSTER, false)) {
+            List<Application> applications = List.of(kcat, python, kafkajs);
+            for (int round = 0; round < 3; round++) {
+                for (Application application : applications) {
+                    application.sendSome();
+                    moveToNextNode(application.topic());
+                    application.sendSome();
+                }
+                Await.until("all have caught up", PATIENCE, () -> applications.stream().allMatch(Application::hasCaughtUp));
+            }
+            for (Application application : applications) {
+                application.finishProducing();
+                Await.until(application + " has received everything", PATIENCE, application::hasReceivedAll);
+            }
+            applications.parallelStream().forEach(Application::stopConsumingHavingSeenExactlyWhatWasSent);
+        }
+    }
+
+    private static void moveToNextNode(String topic) {
+        int next = CLUSTER.leaderOf(topic, 0).id() % CLUSTER.nodes().size() + 1;
+        var address = new Address(CLUSTER.node(next).host(), CLUSTER.node(next).port());
+        try {
+            new ApiClient(address, PATIENCE, Access.OPEN).move(topic, List.of(), null, next, false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        Await.until("the move is known", PATIENCE, () -> CLUSTER.leaderOf(topic, 0).id() == next);
+    }
+}
