@@ -135,6 +135,7 @@ public final class Bench {
                 sustainedRate,
                 result,
                 generator.verdict(),
+                generator.quietLeaders(),
                 sideLoads.finish(),
                 trials);
     }

@@ -18,7 +18,9 @@ public record BrokerStatus(
         List<String> warnings,
         Store.Space space,
         List<ReplicaStatus> replicas,
-        Counters counters, Moves moves, List<TenantLoad> busiestTenants,
+        Counters counters,
+        Moves moves,
+        List<TenantLoad> busiestTenants,
         List<Event> events) {
     public enum Role {
         LEADER,

@@ -1,14 +1,12 @@
 package quire.kafka;
 
-import java.util.Set;
-import quire.model.PieceIds;
-import quire.model.Route;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -36,7 +34,9 @@ import quire.model.JournalRow;
 import quire.model.Login;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.model.PieceIds;
 import quire.model.Quota;
+import quire.model.Route;
 import quire.model.Tenant;
 import quire.model.TenantId;
 import quire.model.Tenants;
@@ -63,7 +63,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private volatile ServingState standing = ServingState.SERVING;
 
     final Set<Route> unfinishedMoves = ConcurrentHashMap.newKeySet();
-volatile long lastCreatorId;
+    volatile long lastCreatorId;
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
     final AtomicLong cancelledReads = new AtomicLong();
@@ -155,7 +155,8 @@ volatile long lastCreatorId;
     /** Commits a new route. No journal serves the partition until {@link #finishMove}. */
     public Route beginMove(Topic topic, int index, int to) {
         Route before = cluster.catalog().routeOf(topic, index);
-        Route route = before.movedTo(cluster.topology().journal(to), cluster.topology().journal(before.journal()));
+        Route route = before.movedTo(
+                cluster.topology().journal(to), cluster.topology().journal(before.journal()));
         unfinishedMoves.add(route);
         change(new Change.PutRoute(route));
         return route;
@@ -262,8 +263,8 @@ volatile long lastCreatorId;
 
     private AppendResult commit(Topic topic, int partition, byte[] batch, long expectedOffset) {
         Route route = cluster.catalog().routeOf(topic, partition);
-InMemoryJournal journal = led.get(route.journal());
-if (journal == null || !journal.serves(route)) {
+        InMemoryJournal journal = led.get(route.journal());
+        if (journal == null || !journal.serves(route)) {
             return AppendResult.refused(Outcome.NOT_LEADER);
         }
         if (cluster.catalog().isDeleted(topic.number())) {
@@ -350,7 +351,7 @@ if (journal == null || !journal.serves(route)) {
     }
 
     InMemoryJournal.Log log(long pieceId) {
-return logs.computeIfAbsent(PieceIds.partitionOf(pieceId), _ -> new InMemoryJournal.Log());
+        return logs.computeIfAbsent(PieceIds.partitionOf(pieceId), _ -> new InMemoryJournal.Log());
     }
 
     <T> CompletableFuture<T> ask(Supplier<T> question) {

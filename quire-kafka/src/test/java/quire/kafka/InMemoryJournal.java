@@ -55,7 +55,7 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
 
     @Override
     public boolean serves(Route route) {
-return !broker.unfinishedMoves.contains(route);
+        return !broker.unfinishedMoves.contains(route);
     }
 
     @Override

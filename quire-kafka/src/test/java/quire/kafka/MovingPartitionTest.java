@@ -16,6 +16,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +31,7 @@ class MovingPartitionTest {
     private static final String ORDERS = "shop.orders";
     private static final int OTHER_NODE = 2;
     private static final int ELSEWHERE = 2;
+    private static final int LIST_OFFSETS_VERSION = 6;
 
     private final TestServer node = new TestServer(4 << 20);
     private final Topic topic = node.broker.createTopic(ORDERS, 2);
@@ -115,7 +118,7 @@ class MovingPartitionTest {
         write(producer, ORDERS, 0, batch("paid"));
         Route route = node.broker.beginMove(topic, 0, 1);
         long lookups = node.broker.leadershipLookups.get();
-        consumer.send(latestOffset());
+        consumer.send(latestOffset(), LIST_OFFSETS_VERSION);
         await("the look-up has begun", () -> node.broker.leadershipLookups.get() > lookups);
 
         node.broker.finishMove(route);
@@ -124,10 +127,24 @@ class MovingPartitionTest {
     }
 
     @Test
+    void onlyTheFetchThatFollowsAQuestionAboutAnEpochIsNotParked() {
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+        consumer.send(new OffsetForLeaderEpochRequestData());
+        reply();
+        consumer.send(fetch(topic, 0));
+        consumer.receive(OffsetForLeaderEpochResponseData.class);
+
+        assertThat(values(reply())).isEmpty();
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+    }
+
+    @Test
     void aMoveThatIsStuckEndsInRetriableRefusalsAndNeverInOutOfRange() {
         node.broker.beginMove(topic, 0, 1);
 
-        consumer.send(latestOffset());
+        consumer.send(latestOffset(), LIST_OFFSETS_VERSION);
         assertThat(Errors.forCode(listed().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         var fetched = partitions(consumer.call(fetch(topic, 7), FetchResponseData.class));
         assertThat(Errors.forCode(fetched.getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
@@ -141,7 +158,11 @@ class MovingPartitionTest {
     }
 
     private ListOffsetsPartitionResponse listed() {
-        return consumer.receive(ListOffsetsResponseData.class).topics().getFirst().partitions().getFirst();
+        return consumer.receive(ListOffsetsResponseData.class)
+                .topics()
+                .getFirst()
+                .partitions()
+                .getFirst();
     }
 
     private FetchResponseData reply() {

@@ -1,8 +1,5 @@
 package quire.http;
 
-import java.util.TreeMap;
-import quire.broker.BrokerStatus.StuckMove;
-import quire.broker.BrokerStatus.Moves;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,12 +7,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.Damage;
+import quire.broker.BrokerStatus.Moves;
 import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.broker.BrokerStatus.StuckMove;
 import quire.http.ClusterReport.Health;
 import quire.http.ClusterReport.Journal;
 import quire.http.ClusterReport.Node;
@@ -30,7 +30,7 @@ import quire.storage.Store;
 final class Diagnosis {
     private static final int STUCK_MOVES_NAMED = 3;
 
-private final Survey survey;
+    private final Survey survey;
     private final List<String> grave = new ArrayList<>();
     private final List<String> lesser = new ArrayList<>();
 
@@ -56,7 +56,7 @@ private final Survey survey;
         boolean hasMetadata = !survey.topology().nodes().isEmpty();
         checkWrites(journals);
         checkMoves(journals);
-nodes.forEach(this::checkNode);
+        nodes.forEach(this::checkNode);
         checkCopies(journals);
         return new ClusterReport(
                 !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
@@ -194,9 +194,16 @@ nodes.forEach(this::checkNode);
 
     /** Such a partition has left one journal and not reached the other, though the other may be healthy. */
     private void checkMoves(List<Journal> journals) {
-        List<Moves> reported = new TreeMap<>(survey.reports()).values().stream().map(report -> report.engine().moves()).filter(Objects::nonNull).toList();
+        List<Moves> reported = new TreeMap<>(survey.reports())
+                .values().stream()
+                        .map(report -> report.engine().moves())
+                        .filter(Objects::nonNull)
+                        .toList();
         int stuck = reported.stream().mapToInt(Moves::stuck).sum();
-        List<StuckMove> named = reported.stream().flatMap(moves -> moves.someStuck().stream()).limit(STUCK_MOVES_NAMED).toList();
+        List<StuckMove> named = reported.stream()
+                .flatMap(moves -> moves.someStuck().stream())
+                .limit(STUCK_MOVES_NAMED)
+                .toList();
         for (StuckMove move : named) {
             String cause = journals.stream()
                     .filter(journal -> journal.id() == move.fromJournal() || journal.id() == move.toJournal())
@@ -204,7 +211,8 @@ nodes.forEach(this::checkNode);
                     .map(journal -> "it goes on once journal " + journal.id() + " takes writes")
                     .findFirst()
                     .orElse("see \"A partition is stuck between journals\" in the runbook");
-            grave.add("no reads or writes of %s, which is stuck on its way from journal %d to %d; %s".formatted(move.partition(), move.fromJournal(), move.toJournal(), cause));
+            grave.add("no reads or writes of %s, which is stuck on its way from journal %d to %d; %s"
+                    .formatted(move.partition(), move.fromJournal(), move.toJournal(), cause));
         }
         if (stuck > named.size()) {
             grave.add("more partitions are stuck between journals, " + stuck + " in all");

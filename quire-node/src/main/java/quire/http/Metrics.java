@@ -38,7 +38,7 @@ final class Metrics {
         metrics.groups(node.groups());
         metrics.traffic(report.engine());
         metrics.replication(report.engine().counters());
-metrics.moves(report.engine().moves());
+        metrics.moves(report.engine().moves());
         metrics.out.counter("quire.peer.sent.bytes", node.peerSentBytes(), "Sent to other nodes, mostly to replicate.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());

@@ -1,9 +1,9 @@
 package quire.http;
 
-import quire.broker.BrokerStatus.StuckMove;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import quire.broker.BrokerStatus.StuckMove;
 import quire.http.ClusterReport.Health;
 
 class DiagnosisTest {
@@ -38,7 +38,8 @@ class DiagnosisTest {
 
     @Test
     void aPartitionThatIsStuckBetweenHealthyJournalsIsNamed() {
-        ClusterReport report = scene.stuck(1, 40, new StuckMove("acme.orders-3", 1, 0)).diagnose();
+        ClusterReport report =
+                scene.stuck(1, 40, new StuckMove("acme.orders-3", 1, 0)).diagnose();
 
         assertThat(report.health()).isEqualTo(Health.UNAVAILABLE);
         assertThat(report.problems()).hasSize(2);

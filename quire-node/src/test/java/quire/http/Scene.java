@@ -27,7 +27,7 @@ import quire.storage.StoreStats;
 final class Scene {
     private static final List<Integer> CONTROLLERS = List.of(1, 2, 3);
     private static final BrokerStatus.Moves NO_MOVES = new BrokerStatus.Moves(0, 0, 0, List.of());
-private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, Map.of());
+    private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, Map.of());
 
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, Address> addresses = new TreeMap<>();
@@ -110,7 +110,8 @@ private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, M
                     List.of(),
                     space,
                     List.of(),
-                    was.engine().counters(), moves,
+                    was.engine().counters(),
+                    moves,
                     List.of(),
                     List.of());
             return new NodeReport(id, 0, List.of(), List.of(), engine, was.quorum(), was.storage());
@@ -135,7 +136,15 @@ private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, M
         Histogram none = new Histogram.Recorder().snapshot();
         var counters = new BrokerStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, none, none);
         var engine = new BrokerStatus(
-                standing, List.of(), List.of(), Store.Space.ENOUGH, List.of(replicas), counters, NO_MOVES, List.of(), List.of());
+                standing,
+                List.of(),
+                List.of(),
+                Store.Space.ENOUGH,
+                List.of(replicas),
+                counters,
+                NO_MOVES,
+                List.of(),
+                List.of());
         return new NodeReport(
                 id,
                 0,

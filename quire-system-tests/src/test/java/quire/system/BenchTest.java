@@ -60,6 +60,8 @@ class BenchTest {
         assertThat(report.result().quiet().ackMs().count()).isBetween(25L, 100L);
         // 36 tenants aren't on the stock client. Each has a producer and a consumer for one to three leaders.
         assertThat(report.setup().connections()).isBetween(2 * 36, 6 * 36);
+        assertThat(report.quietLeaders().tenants()).isEqualTo(36 - 8);
+        assertThat(report.quietLeaders().mean()).isBetween(1.0, 3.0);
     }
 
     @Test

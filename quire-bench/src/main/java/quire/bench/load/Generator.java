@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quire.bench.report.LeaderCount;
 import quire.bench.report.Verdict;
 import quire.bench.wire.BenchException;
 import quire.bench.wire.Cluster;
@@ -125,6 +126,10 @@ public final class Generator implements AutoCloseable {
 
     public Verdict verdict() {
         return ask(Worker::verdict).stream().reduce(Verdict.EMPTY, Verdict::plus);
+    }
+
+    public LeaderCount quietLeaders() {
+        return ask(Worker::quietLeaders).stream().reduce(LeaderCount.NONE, LeaderCount::plus);
     }
 
     private <T> List<T> ask(Function<Worker, T> question) {

@@ -3,13 +3,17 @@ package quire.bench.load;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import quire.bench.report.LeaderCount;
 import quire.bench.report.Verdict;
 
 /** One thread's clients and partitions. After construction, everything here runs on that thread. */
@@ -156,6 +160,19 @@ final class Worker {
 
     int connections() {
         return clients.stream().mapToInt(WireClient::connections).sum();
+    }
+
+    LeaderCount quietLeaders() {
+        Map<Router.Topic, Set<Integer>> leaders = new HashMap<>();
+        for (Partition partition : partitions) {
+            if (partition instanceof WirePartition wire
+                    && !wire.client.isEverHot()
+                    && wire.leader != WirePartition.NO_LEADER) {
+                leaders.computeIfAbsent(wire.topic, _ -> new HashSet<>()).add(wire.leader);
+            }
+        }
+        return new LeaderCount(
+                leaders.size(), leaders.values().stream().mapToInt(Set::size).sum());
     }
 
     Verdict verdict() {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param sustainedRate what the search found, 0 if no rate held, or null if the rate was fixed
  * @param result the trial at the fixed rate, or the search's last
  * @param search every trial that came before it
+ * @param quietLeaders over the tenants that were never hot, and use the generator's own client
  * @param sideLoads the figures of what ran beside the workload, by name
  */
 public record Report(
@@ -25,6 +27,7 @@ public record Report(
         @Nullable Long sustainedRate,
         Trial result,
         Verdict verdict,
+        LeaderCount quietLeaders,
         Map<String, SideResult> sideLoads,
         List<Trial> search) {
     private static final ObjectMapper JSON =
@@ -71,6 +74,7 @@ public record Report(
                 null,
                 result.plus(other.result),
                 verdict.plus(other.verdict),
+                quietLeaders.plus(other.quietLeaders),
                 sides,
                 List.of());
     }
@@ -81,6 +85,9 @@ public record Report(
             line.append("sustained ").append(sustainedRate).append(" msgs/s; ");
         }
         line.append(result.summary());
+        if (quietLeaders.tenants() > 0) {
+            line.append(String.format(Locale.ROOT, "; %.2f leaders per quiet tenant", quietLeaders.mean()));
+        }
         sideLoads.forEach(
                 (name, side) -> line.append("; ").append(name).append(": ").append(side.summary()));
         return line.append("; ").append(verdict.summary()).toString();

@@ -21,6 +21,7 @@ class ReportTest {
         assertThat(both.result().quiet().ackMs().max()).isBetween(200.0, 202.0);
         assertThat(both.result().withinLimits()).isTrue();
         assertThat(both.result().timeline().getFirst().acknowledged()).isEqualTo(10_000);
+        assertThat(both.quietLeaders()).isEqualTo(new LeaderCount(20, 24));
         assertThat(both.clean()).isFalse();
         assertThat(both.summary()).contains("1 lost");
     }
@@ -39,6 +40,7 @@ class ReportTest {
                 null,
                 trial,
                 verdict,
+                new LeaderCount(10, 12),
                 Map.of(),
                 List.of());
     }

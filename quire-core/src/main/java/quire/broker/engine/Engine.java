@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.status.MoveMonitor;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -38,6 +37,7 @@ import quire.broker.read.BacklogReads;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.broker.scheduling.SendScheduler;
 import quire.broker.status.FollowerDelays;
+import quire.broker.status.MoveMonitor;
 import quire.broker.status.PreferredLeadershipWait;
 import quire.broker.status.Telemetry;
 import quire.model.AdminCommand;
@@ -151,10 +151,14 @@ public final class Engine implements Broker {
 
         leadershipWait =
                 new PreferredLeadershipWait(nodeId(), () -> store.stats().logBytes());
-        var moves = new MoveMonitor(nodeId(), cluster, journals::arriving, text -> telemetry.timeline().noteMoves(text, host.elapsedNanos()));
-status = new NodeStatusTracker(nodeId(), notices, leadershipWait, telemetry, moves, host::elapsedNanos);
+        var moves = new MoveMonitor(
+                nodeId(),
+                cluster,
+                journals::arriving,
+                text -> telemetry.timeline().noteMoves(text, host.elapsedNanos()));
+        status = new NodeStatusTracker(nodeId(), notices, leadershipWait, telemetry, moves, host::elapsedNanos);
         journals.onRouted(status::onRouted);
-store.listen(journals);
+        store.listen(journals);
     }
 
     private @Nullable HostedJournal hosted(int journal) {

@@ -1,7 +1,5 @@
 package quire.broker.engine;
 
-import quire.model.Route;
-import quire.broker.status.MoveMonitor;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -12,9 +10,11 @@ import quire.broker.ServingState;
 import quire.broker.capacity.SpaceNotices;
 import quire.broker.journal.HostedJournal;
 import quire.broker.metadata.RegistrationNotices;
+import quire.broker.status.MoveMonitor;
 import quire.broker.status.PreferredLeadershipWait;
 import quire.broker.status.Readiness;
 import quire.broker.status.Telemetry;
+import quire.model.Route;
 import quire.model.Topology;
 import quire.storage.Store;
 
@@ -25,7 +25,7 @@ final class NodeStatusTracker {
     private final PreferredLeadershipWait leadershipWait;
     private final Telemetry telemetry;
     private final MoveMonitor moves;
-private final LongSupplier nanos;
+    private final LongSupplier nanos;
     private final SpaceNotices spaceNotices = new SpaceNotices(this::note);
     private volatile ServingState state = ServingState.STARTING;
     private Store.Space space = Store.Space.ENOUGH;
@@ -34,13 +34,15 @@ private final LongSupplier nanos;
             int self,
             RegistrationNotices notices,
             PreferredLeadershipWait leadershipWait,
-            Telemetry telemetry, MoveMonitor moves, LongSupplier nanos) {
+            Telemetry telemetry,
+            MoveMonitor moves,
+            LongSupplier nanos) {
         this.self = self;
         this.notices = notices;
         this.leadershipWait = leadershipWait;
         this.telemetry = telemetry;
         this.moves = moves;
-this.nanos = nanos;
+        this.nanos = nanos;
     }
 
     /** Any thread may call it. */
@@ -72,7 +74,7 @@ this.nanos = nanos;
     void tick(Store.Space spaceNow, long headroom) {
         space = spaceNow;
         spaceNotices.tick(space, headroom);
-moves.tick();
+        moves.tick();
     }
 
     /** A node that is starting learns of every move that was ever made. */
@@ -102,7 +104,8 @@ moves.tick();
                 notices.duplicates(),
                 space,
                 replicas,
-                telemetry.counters(), moves.report(),
+                telemetry.counters(),
+                moves.report(),
                 telemetry.busiestTenants(),
                 telemetry.timeline().events(nanos.getAsLong()));
     }

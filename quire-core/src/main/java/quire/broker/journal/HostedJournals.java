@@ -1,11 +1,11 @@
 package quire.broker.journal;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     private final SendScheduler scheduler;
     private final Broker.Listener listeners;
     private final Consumer<String> stopNode;
-private Consumer<Route> routeListener = _ -> {};
+    private Consumer<Route> routeListener = _ -> {};
     private final Int2ObjectOpenHashMap<HostedJournal> hosted = new Int2ObjectOpenHashMap<>();
     /** The store looks for holes as soon as it opens, which is before the node has registered and can repair them. */
     private final Map<Integer, Set<OffsetRange>> earlyDamage = new HashMap<>();
@@ -138,12 +138,15 @@ private Consumer<Route> routeListener = _ -> {};
 
     /** The partitions that have been routed to journals led here, and whose pieces aren't open yet. */
     public List<Route> arriving() {
-        return all().stream().filter(journal -> journal.roles().leading() != null).flatMap(journal -> journal.moves().arriving().stream()).toList();
+        return all().stream()
+                .filter(journal -> journal.roles().leading() != null)
+                .flatMap(journal -> journal.moves().arriving().stream())
+                .toList();
     }
 
     @Override
     public void routeChanged(Route route) {
-routeListener.accept(route);
+        routeListener.accept(route);
         if (hosted.get(route.journal()) instanceof HostedJournal target) {
             target.moves().onRoutedHere(route);
             target.roles().settleSoon();

@@ -83,10 +83,10 @@ public final class JournalMoves {
     }
 
     public List<Route> arriving() {
-return continuer.awaited();
-}
+        return continuer.awaited();
+    }
 
-public void onApplied(Entry entry) {
+    public void onApplied(Entry entry) {
         switch (entry.payload()) {
             // A follower may hear of the route before it applies the batch that opened the partition.
             case Payload.Batch(long id, byte[] bytes) when Batches.baseOffset(bytes) == 0 -> sealer.reconsider(id);

@@ -85,10 +85,10 @@ final class PieceContinuer {
     }
 
     List<Route> awaited() {
-return List.copyOf(awaited.values());
-}
+        return List.copyOf(awaited.values());
+    }
 
-boolean awaits(long partitionId) {
+    boolean awaits(long partitionId) {
         return !awaited.isEmpty() && awaited.containsKey(partitionId);
     }
 

@@ -35,7 +35,8 @@ public final class MoveMonitor {
     private Set<Route> overdue = Set.of();
 
     /** @param arriving gives the partitions that have been routed to journals led here, and aren't served yet */
-    public MoveMonitor(int self, ClusterState cluster, Supplier<Collection<Route>> arriving, Consumer<String> timeline) {
+    public MoveMonitor(
+            int self, ClusterState cluster, Supplier<Collection<Route>> arriving, Consumer<String> timeline) {
         this.self = self;
         this.cluster = cluster;
         this.arriving = arriving;
@@ -62,7 +63,8 @@ public final class MoveMonitor {
         }
         if (tick % INTERVAL_TICKS == 0) {
             Collection<Route> now = arriving.get();
-            overdue = Set.copyOf(now.stream().filter(arrivingAtLastLook::contains).toList());
+            overdue =
+                    Set.copyOf(now.stream().filter(arrivingAtLastLook::contains).toList());
             arrivingAtLastLook = Set.copyOf(now);
         }
     }

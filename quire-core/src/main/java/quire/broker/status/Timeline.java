@@ -1,9 +1,9 @@
 package quire.broker.status;
 
-import java.util.stream.Stream;
-import java.util.Comparator;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.BrokerStatus.Event;
@@ -16,14 +16,14 @@ public final class Timeline {
     private static final Logger LOG = LoggerFactory.getLogger(Timeline.class);
     private static final int EVENTS_KEPT = 100;
     private static final int MOVES_KEPT = 30;
-private static final int JOURNALS_NAMED = 4;
+    private static final int JOURNALS_NAMED = 4;
 
     private record Noted(long atNanos, String text, boolean own) {}
 
     private final ArrayDeque<Noted> events = new ArrayDeque<>();
 
-/** Apart, since moves go on all day, and must not push out the last failover. */
-private final ArrayDeque<Noted> moves = new ArrayDeque<>();
+    /** Apart, since moves go on all day, and must not push out the last failover. */
+    private final ArrayDeque<Noted> moves = new ArrayDeque<>();
 
     /** One line for each node that came or went, and one for all the leaders that changed. */
     public void noteChanges(Topology before, Topology after, long nowNanos) {
@@ -61,10 +61,10 @@ private final ArrayDeque<Noted> moves = new ArrayDeque<>();
     /** Something that only this node knows. */
     public void noteOwn(String text, long nowNanos) {
         keep(new Noted(nowNanos, text, true), events, EVENTS_KEPT);
-}
+    }
 
-public void noteMoves(String text, long nowNanos) {
-keep(new Noted(nowNanos, text, false), moves, MOVES_KEPT);
+    public void noteMoves(String text, long nowNanos) {
+        keep(new Noted(nowNanos, text, false), moves, MOVES_KEPT);
     }
 
     private void note(String text, long nowNanos) {
@@ -72,15 +72,16 @@ keep(new Noted(nowNanos, text, false), moves, MOVES_KEPT);
     }
 
     private static void keep(Noted event, ArrayDeque<Noted> kept, int most) {
-LOG.info(event.text());
-kept.add(event);
-if (kept.size() > most) {
-kept.remove();
+        LOG.info(event.text());
+        kept.add(event);
+        if (kept.size() > most) {
+            kept.remove();
         }
     }
 
     public List<Event> events(long nowNanos) {
-        return Stream.concat(events.stream(), moves.stream()).sorted(Comparator.comparingLong(event -> event.atNanos() - nowNanos))
+        return Stream.concat(events.stream(), moves.stream())
+                .sorted(Comparator.comparingLong(event -> event.atNanos() - nowNanos))
                 .map(event -> new Event((nowNanos - event.atNanos()) / 1_000_000, event.text(), event.own()))
                 .toList();
     }

@@ -41,7 +41,9 @@ class MoveMonitorTest {
         }
 
         assertThat(lines).hasSize(2).first().isEqualTo("A partition moved: acme.orders-1 from journal 0 to 1");
-        assertThat(lines.getLast()).startsWith(1000 * MoveMonitor.INTERVAL_TICKS + " partitions moved").hasSizeLessThan(200);
+        assertThat(lines.getLast())
+                .startsWith(1000 * MoveMonitor.INTERVAL_TICKS + " partitions moved")
+                .hasSizeLessThan(200);
     }
 
     @Test
@@ -62,6 +64,7 @@ class MoveMonitorTest {
     }
 
     private static Change journal(int id) {
-        return new Change.PutJournal(new JournalRow(id, 1, 1, 1, List.of(1), List.of(), JournalRow.NOBODY, 0, JournalKind.QUIET));
+        return new Change.PutJournal(
+                new JournalRow(id, 1, 1, 1, List.of(1), List.of(), JournalRow.NOBODY, 0, JournalKind.QUIET));
     }
 }

@@ -28,8 +28,8 @@ import quire.model.Topology;
 public final class Directory {
     public static final int NO_EPOCH = -1;
 
-/** How long a fetch or a look-up waits for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
-public static final int EARLY_MILLIS = 300;
+    /** How long a fetch or a look-up waits for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
+    public static final int EARLY_MILLIS = 300;
 
     private static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
     private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
@@ -41,7 +41,7 @@ public static final int EARLY_MILLIS = 300;
     private final Broker broker;
     private final SharedSync sync;
     private final Arrivals arrivals;
-private final Caller caller;
+    private final Caller caller;
 
     /** @param leaderEpoch the one that the client knows, or {@link #NO_EPOCH} */
     public record Question(PartitionRef partition, int leaderEpoch) {}
@@ -50,13 +50,13 @@ private final Caller caller;
 
     public Directory(Broker broker) {
         this(broker, new SharedSync(broker), new Arrivals(), Caller.ANYONE);
-broker.listen(arrivals);
+        broker.listen(arrivals);
     }
 
     private Directory(Broker broker, SharedSync sync, Arrivals arrivals, Caller caller) {
         this.broker = broker;
         this.sync = sync;
-this.arrivals = arrivals;
+        this.arrivals = arrivals;
         this.caller = caller;
     }
 
@@ -164,7 +164,9 @@ this.arrivals = arrivals;
         JournalRow row = routing.topology().journal(route.journal());
         NodeInfo leader = routing.topology().node(row.leader());
         // A deleted topic has no routes, so it would seem to be back where it was born.
-return leader != null && leader.isRunning() && !catalog().isDeleted(topic.number()) ? new LeaderHint(leader, route.clientEpoch(row.epoch())) : null;
+        return leader != null && leader.isRunning() && !catalog().isDeleted(topic.number())
+                ? new LeaderHint(leader, route.clientEpoch(row.epoch()))
+                : null;
     }
 
     /**
@@ -230,14 +232,17 @@ return leader != null && leader.isRunning() && !catalog().isDeleted(topic.number
         if (!found.contains(NOT_LEADER)) {
             return makeCertain(questions, found, executor);
         }
-        return arrivals.await(questions, this::isEarly, executor).thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
+        return arrivals.await(questions, this::isEarly, executor)
+                .thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
     }
 
     private boolean isEarly(Question question) {
-        return locate(question.partition(), question.leaderEpoch()).equals(NOT_LEADER) && routeIfExpectedHere(question.partition(), question.leaderEpoch()) != null;
+        return locate(question.partition(), question.leaderEpoch()).equals(NOT_LEADER)
+                && routeIfExpectedHere(question.partition(), question.leaderEpoch()) != null;
     }
 
-    private CompletableFuture<List<Location>> makeCertain(List<Question> questions, List<Location> found, Executor executor) {
+    private CompletableFuture<List<Location>> makeCertain(
+            List<Question> questions, List<Location> found, Executor executor) {
         if (found.stream().noneMatch(Location.Unknown.class::isInstance)) {
             return confirm(found, executor);
         }

@@ -1,6 +1,5 @@
 package quire.kafka.fetch;
 
-import quire.model.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,11 +14,11 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Exchange;
 import quire.kafka.quota.ConnectionAllowance;
+import quire.model.Route;
 import quire.model.Topic;
 
 /** What one {@link Poll} would say if it answered now: a {@link Portion} for each cursor that has news or an error. */
 final class Draft {
-    
 
     private static final Comparator<Portion> AS_LISTED = Comparator.comparingInt(portion -> portion.cursor.listedAt);
 

@@ -1,13 +1,13 @@
 package quire.kafka.fetch;
 
 import java.util.List;
-import quire.kafka.cluster.Directory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.cluster.Directory;
 import quire.kafka.net.Alarms;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Loop;

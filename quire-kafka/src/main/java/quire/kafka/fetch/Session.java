@@ -43,6 +43,7 @@ final class Session implements Endpoint {
     private boolean usesTopicIds;
     private int generation;
     private int borrowedCursors;
+    private boolean expectsNewPartition;
 
     private @Nullable Poll poll;
 
@@ -88,6 +89,10 @@ final class Session implements Endpoint {
         }
         poll = new Poll(this, exchange, request, id, full, affordable);
         poll.start();
+        if (expectsNewPartition) {
+            expectsNewPartition = false;
+            hurry();
+        }
         audit.runIfDue(directory.broker(), cursors.values(), exchange.loop());
     }
 
@@ -253,6 +258,15 @@ final class Session implements Endpoint {
         if (poll != null) {
             poll.hurry();
         }
+    }
+
+    /**
+     * The consumer sends its next fetch before it has the answer, and so without the partition that it asked about. If that
+     * fetch were parked, a partition that has just moved here would go unread for a whole long poll.
+     */
+    @Override
+    public void onEpochQuestion() {
+        expectsNewPartition = true;
     }
 
     @Override

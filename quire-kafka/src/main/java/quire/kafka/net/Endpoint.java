@@ -16,6 +16,9 @@ public interface Endpoint {
     /** A request that is waiting by choice should stop, since a later request or a close are waiting for it. */
     default void hurry() {}
 
+    /** The client is asking where an epoch ended, as a consumer does just before it starts to fetch a partition here. */
+    default void onEpochQuestion() {}
+
     /** The connection is gone. Unfinished exchanges must still be finished. */
     default void closed() {}
 }

@@ -128,6 +128,9 @@ final class Intake {
         lane.started();
         outbox.expect(exchange);
         connection.loop.counters.requests.add(1);
+        if (header.apiKey() == ApiKeys.OFFSET_FOR_LEADER_EPOCH) {
+            forEachEndpoint(Endpoint::onEpochQuestion);
+        }
         try {
             serve(exchange, measured, frame);
         } catch (RuntimeException e) {

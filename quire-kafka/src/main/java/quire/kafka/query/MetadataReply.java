@@ -1,6 +1,5 @@
 package quire.kafka.query;
 
-import quire.model.Catalog;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.AbstractList;
@@ -15,6 +14,7 @@ import quire.kafka.InternalTopics;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;
 import quire.kafka.net.NamelessTopics;
+import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Route;
@@ -31,7 +31,7 @@ final class MetadataReply {
     private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
     private final Catalog catalog;
-private final Topology topology;
+    private final Topology topology;
     private final Routes routes;
     private final NamelessTopics nameless = new NamelessTopics();
     private final MetadataResponseData response = new MetadataResponseData();
@@ -41,7 +41,7 @@ private final Topology topology;
     MetadataReply(Directory directory) {
         Routing routing = directory.broker().cluster().routing();
         catalog = directory.catalog();
-topology = routing.topology();
+        topology = routing.topology();
         routes = routing.routes();
         List<NodeInfo> nodes = ClusterApis.advertised(topology);
         response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, nodes));
@@ -61,14 +61,15 @@ topology = routing.topology();
     }
 
     void add(Topic topic) {
-// Its routes go with it, and without them its epochs would be false.
-boolean isGone = catalog.isDeleted(topic.number());
+        // Its routes go with it, and without them its epochs would be false.
+        boolean isGone = catalog.isDeleted(topic.number());
         response.topics()
                 .add(new MetadataResponseTopic()
                         .setName(topic.name())
                         .setTopicId(TopicIds.of(topic))
                         .setIsInternal(InternalTopics.contains(topic.name()))
-                        .setErrorCode((isGone ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code()).setPartitions(isGone ? List.of() : new Partitions(topic)));
+                        .setErrorCode((isGone ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
+                        .setPartitions(isGone ? List.of() : new Partitions(topic)));
     }
 
     void addMissing(MetadataRequestTopic wanted, Errors error, short version) {

@@ -1,9 +1,9 @@
 package quire.system.clients;
 
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +51,8 @@ class MovingPartitionsTest {
             consumer.seek(partition, 0);
             for (int move = 0; move <= MOVES; move++) {
                 var moving = move < MOVES
-                        ? CompletableFuture.runAsync(() -> moveToNextNode(partition.topic()), Thread::startVirtualThread)
+                        ? CompletableFuture.runAsync(
+                                () -> moveToNextNode(partition.topic()), Thread::startVirtualThread)
                         : CompletableFuture.completedFuture(null);
                 do {
                     long value = acknowledgements.size();
@@ -67,10 +68,14 @@ class MovingPartitionsTest {
             });
         }
 
-        List<Long> expected = LongStream.range(0, acknowledgements.size()).boxed().toList();
+        List<Long> expected =
+                LongStream.range(0, acknowledgements.size()).boxed().toList();
         assertThat(acknowledgements).extracting(ack -> ack.get().offset()).isEqualTo(expected);
         assertThat(read.stream().map(ConsumerRecord::value).toList()).isEqualTo(expected);
-        assertThat(read.stream().map(record -> record.leaderEpoch().orElseThrow()).toList()).isSorted();
+        assertThat(read.stream()
+                        .map(record -> record.leaderEpoch().orElseThrow())
+                        .toList())
+                .isSorted();
         assertThat(read.getLast().leaderEpoch().orElseThrow()).isGreaterThan(MOVES);
     }
 
@@ -86,7 +91,10 @@ class MovingPartitionsTest {
                     moveToNextNode(application.topic());
                     application.sendSome();
                 }
-                Await.until("all have caught up", PATIENCE, () -> applications.stream().allMatch(Application::hasCaughtUp));
+                Await.until(
+                        "all have caught up",
+                        PATIENCE,
+                        () -> applications.stream().allMatch(Application::hasCaughtUp));
             }
             for (Application application : applications) {
                 application.finishProducing();
@@ -104,6 +112,7 @@ class MovingPartitionsTest {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        Await.until("the move is known", PATIENCE, () -> CLUSTER.leaderOf(topic, 0).id() == next);
+        Await.until(
+                "the move is known", PATIENCE, () -> CLUSTER.leaderOf(topic, 0).id() == next);
     }
 }
