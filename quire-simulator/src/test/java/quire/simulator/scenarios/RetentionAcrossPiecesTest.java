@@ -119,6 +119,16 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         assertThat(earlierPieces()).isEmpty();
     }
 
+    @Test
+    void theOpenPieceExpiresThoughNoOtherJournalAnswers() {
+        spreadThirtyMessages();
+        hold(TrimMessage.class);
+
+        configure(orders, Topic.RETENTION_MS, 1000);
+
+        cluster.runUntil(() -> start() == 30, ofSeconds(5));
+    }
+
     @ParameterizedTest
     @ValueSource(classes = {TrimMessage.FreePieces.class, TrimMessage.PiecesFreed.class})
     void whatWasLostIsToldAgainAfterAMoveAndARestartOfEveryNode(Class<? extends TrimMessage> kind) {
