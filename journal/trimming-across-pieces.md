@@ -39,3 +39,8 @@ and are only the first to be evicted once the partition has moved a second time.
 A scenario in which handoffs overfill a table found a mistake. Eviction names a position for each partition, and all the rows of
 a handoff have the same one. So making room for 103 rows removed all 190, the newest too, just when their producers were most
 likely to retry. Such rows now carry their place in the handoff, and a cutoff can end among them.
+
+**Checked on real nodes.** Five nodes took 291,000 messages in 50 s on 600 partitions, each of which moved ten or eleven times,
+and one node was killed halfway. A third of the partitions kept messages for 15 s, a third kept 100,000 bytes, and a third had
+4,000 DeleteRecords between them. No start went back, no message left before 15.0 s, and every start was where DeleteRecords
+had put it. At the end, the expired partitions had one piece each, and the limited ones 100,320 bytes each in four pieces.
