@@ -44,8 +44,8 @@ The last row stays uneven, and we accept that rather than copy history. A new cl
 start is always one batch unless a client is quicker.
 
 Shards never move, so group journals can't follow the cluster's size. There are thirty, which lets thirty nodes share the coordinators.
-Moving replicas by count alone left some nodes leading two and others none. Preferring a leader's replica while the receiver leads less
-than the mean gave each exactly one without racks, but not with three.
+After growth they are spread by replica moves, which prefer a leader's replica while the receiver leads less than the mean. As a mere
+tie-break, that left some nodes leading two and others none. Put ahead of the counts, it gave each exactly one without racks, but not with three.
 
 ## Idle cost
 
