@@ -73,12 +73,12 @@ class LayeringTest {
     void onlyTheActiveControllerKnowsWhichBalancingPolicyRuns() {
         noClasses()
                 .that()
-                .resideOutsideOfPackage("quire.controller.balance..")
+                .resideOutsideOfPackage("quire.controller.policy..")
                 .and()
                 .doNotHaveSimpleName("ActiveController")
                 .should()
                 .dependOnClassesThat()
-                .resideInAPackage("quire.controller.balance..")
+                .resideInAPackage("quire.controller.policy..")
                 .check(QUIRE);
     }
 
@@ -88,6 +88,7 @@ class LayeringTest {
         brokerPartMayUseOnly("capacity");
         brokerPartMayUseOnly("scheduling");
         brokerPartMayUseOnly("status", "replica");
+        brokerPartMayUseOnly("load", "replica");
         brokerPartMayUseOnly("retention", "replica", "scheduling");
         brokerPartMayUseOnly("move", "replica");
         brokerPartMayUseOnly("link", "status");
@@ -96,7 +97,8 @@ class LayeringTest {
         brokerPartMayUseOnly("read", "history", "replica", "retention", "scheduling");
         brokerPartMayUseOnly("admission", "replica", "capacity", "scheduling", "status");
         brokerPartMayUseOnly("catchup", "replica", "retention", "link", "scheduling", "status");
-        brokerPartMayUseOnly("journal", "admission", "catchup", "move", "retention", "replica", "scheduling", "status");
+        brokerPartMayUseOnly(
+                "journal", "load", "admission", "catchup", "move", "retention", "replica", "scheduling", "status");
         slices().matching("quire.broker.(*)..").should().beFreeOfCycles().check(QUIRE);
     }
 

@@ -6,7 +6,6 @@ import java.util.concurrent.Executor;
 import quire.controller.admin.AdminCommandExecutor;
 import quire.controller.admin.AdminQueue;
 import quire.controller.admin.TopicNameGuard;
-import quire.controller.balance.LoadBalancer;
 import quire.controller.commit.PendingCommit;
 import quire.controller.commit.Quorum;
 import quire.controller.election.JournalRequestQueue;
@@ -18,9 +17,9 @@ import quire.controller.membership.DuplicateIdDetector;
 import quire.controller.membership.FailureDetector;
 import quire.controller.membership.NodeRegistrar;
 import quire.controller.move.PartitionMover;
-import quire.controller.placement.BalancingPolicy;
 import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
+import quire.controller.policy.MovePolicy;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Change;
@@ -57,7 +56,7 @@ final class ActiveController {
     private final Executor thread;
     private final FailureDetector detector;
     private final LeaderElector elector;
-    private final BalancingPolicy policy;
+    private final MovePolicy policy;
     private final JournalPool pool;
     private final ReassignmentPlanner planner;
     private final PartitionMover mover;
@@ -91,7 +90,7 @@ final class ActiveController {
         this.thread = thread;
         this.detector = new FailureDetector(config.silenceMillis(), config.graceMillis());
         this.mover = new PartitionMover(state, network);
-        this.policy = new LoadBalancer(detector);
+        this.policy = new MovePolicy(state, detector, mover);
         this.pool = new JournalPool(config.pool());
         this.planner = new ReassignmentPlanner(detector, pool, policy);
         this.elector = new LeaderElector(detector, policy);
@@ -180,6 +179,9 @@ final class ActiveController {
             for (int node : state.topology().nodes().keySet()) {
                 network.send(node, new Ping(clusterId, term, state.bookmark(), policy.relief(node)));
             }
+        }
+        if (history.haltedFor().isEmpty()) {
+            policy.tick();
         }
         tick++;
         balanceDue |= tick % BALANCE_TICKS == 0;
@@ -302,6 +304,7 @@ final class ActiveController {
         AdminResult verdict = mover.checkTarget(command.journal());
         if (verdict.isOk()) {
             mover.request(command.moves());
+            policy.keepFromHome(command.moves());
         }
         return verdict;
     }

@@ -14,7 +14,7 @@
  * membership   registration and failure detection
  * election     leaders and in-sync sets
  * placement    new partitions and replicas, repair, preferred leaders
- * balance      moves that even out load
+ * policy       which partitions should move, and where to
  * admin        topics, tenants and operators' commands
  * </pre>
  */

@@ -35,6 +35,7 @@ public final class Catalog {
     private final Map<Long, Topic> byAddedNumber = new ConcurrentHashMap<>();
     private final LinkedHashSet<Integer> deletedNameHashes = new LinkedHashSet<>();
     private final Map<Integer, Integer> partitionsByJournal = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> partitionsByHome = new ConcurrentHashMap<>();
     private final Int2ObjectMap<LongSet> movedInto = new Int2ObjectOpenHashMap<>();
     private volatile Routes routes = Routes.NONE;
     private volatile long nextTopicNumber = 1;
@@ -63,6 +64,12 @@ public final class Catalog {
                         byTenant::lower)
                 .map(owned -> byNumber.get(owned.number()))
                 .filter(Objects::nonNull);
+    }
+
+    /** Of the tenants that have topics, in the order of their names. Null stands for both ends. */
+    public @Nullable String tenantAfter(@Nullable String tenant) {
+        Owned next = byTenant.higher(tenant == null ? new Owned("", 0) : new Owned(tenant, Long.MAX_VALUE));
+        return next == null ? null : next.tenant();
     }
 
     public @Nullable Topic topic(String name) {
@@ -147,6 +154,11 @@ public final class Catalog {
         return partitionsByJournal.getOrDefault(journal, 0);
     }
 
+    /** Those that are away in hot journals count too. */
+    public int partitionsWithHome(int journal) {
+        return partitionsByHome.getOrDefault(journal, 0);
+    }
+
     /** For the writing thread only. Rises whenever a row changes in this copy, and means nothing to other copies. */
     public long revision() {
         return revision + tenants.version();
@@ -214,7 +226,7 @@ public final class Catalog {
 
     private void countRoute(long partitionId, int sign) {
         if (routeOf(partitionId) instanceof Route route) {
-            partitionsByJournal.merge(route.journal(), sign, Integer::sum);
+            count(route, sign);
         }
         if (routes.get(partitionId) instanceof Route stored) {
             LongSet moved = movedInto.computeIfAbsent(stored.journal(), _ -> new LongOpenHashSet());
@@ -226,9 +238,14 @@ public final class Catalog {
         }
     }
 
+    private void count(Route route, int sign) {
+        partitionsByJournal.merge(route.journal(), sign, Integer::sum);
+        partitionsByHome.merge(route.home(), sign, Integer::sum);
+    }
+
     private void countPartitions(Topic topic, int fromIndex, int sign) {
         for (int index = fromIndex; index < topic.partitionCount(); index++) {
-            partitionsByJournal.merge(routeOf(topic, index).journal(), sign, Integer::sum);
+            count(routeOf(topic, index), sign);
         }
         partitionCount += sign * (topic.partitionCount() - fromIndex);
     }

@@ -13,16 +13,74 @@ import quire.model.ByteWriter;
  * @param relief what a controller last told it in a ping, so that the next controller knows
  * @param hasRoom whether its disk has space to spare
  * @param holed the journals of which it knows its replica to be damaged
+ * @param awaitsHandoffs whether a move into one of its quiet journals is unfinished
  */
 public record NodeReport(
-        List<Load> loads, List<Delay> delays, Commits commits, int relief, boolean hasRoom, List<Integer> holed) {
-    public record Load(int journal, long costPerSecond, long retainedBytes) {
+        List<Load> loads,
+        List<Delay> delays,
+        Commits commits,
+        int relief,
+        boolean hasRoom,
+        List<Integer> holed,
+        boolean awaitsHandoffs) {
+    /**
+     * One journal's writes. A write's cost is its bytes, and a fixed amount for being a request.
+     *
+     * @param otherCostPerSecond of all but the {@code hot} partitions
+     * @param hot the hottest of a hot journal's partitions, or of those that should leave a quiet one
+     * @param cooled some of a hot journal's partitions that should go home
+     */
+    public record Load(
+            int journal,
+            long otherCostPerSecond,
+            long retainedBytes,
+            List<HotPartition> hot,
+            List<CooledPartition> cooled) {
+        public long costPerSecond() {
+            return otherCostPerSecond
+                    + hot.stream().mapToLong(HotPartition::costPerSecond).sum();
+        }
+
         void write(ByteWriter out) {
-            out.int32(journal).int64(costPerSecond).int64(retainedBytes);
+            out.int32(journal)
+                    .int64(otherCostPerSecond)
+                    .int64(retainedBytes)
+                    .structs(hot, HotPartition::write)
+                    .structs(cooled, CooledPartition::write);
         }
 
         static Load read(ByteReader in) {
-            return new Load(in.int32(), in.int64(), in.int64());
+            return new Load(
+                    in.int32(),
+                    in.int64(),
+                    in.int64(),
+                    in.structs(HotPartition::read),
+                    in.structs(CooledPartition::read));
+        }
+    }
+
+    /**
+     * @param piece the number of its open piece
+     * @param pieces how many it has, the open one included
+     */
+    public record HotPartition(long partitionId, int piece, int pieces, long costPerSecond) {
+        void write(ByteWriter out) {
+            out.int64(partitionId).int32(piece).int32(pieces).int64(costPerSecond);
+        }
+
+        static HotPartition read(ByteReader in) {
+            return new HotPartition(in.int64(), in.int32(), in.int32(), in.int64());
+        }
+    }
+
+    /** @param piece the number of its open piece */
+    public record CooledPartition(long partitionId, int piece) {
+        void write(ByteWriter out) {
+            out.int64(partitionId).int32(piece);
+        }
+
+        static CooledPartition read(ByteReader in) {
+            return new CooledPartition(in.int64(), in.int32());
         }
     }
 
@@ -71,7 +129,8 @@ public record NodeReport(
                 .struct(commits, Commits::write)
                 .int32(relief)
                 .bool(hasRoom)
-                .list(holed, (item, o) -> o.int32(item));
+                .list(holed, (item, o) -> o.int32(item))
+                .bool(awaitsHandoffs);
     }
 
     static NodeReport read(ByteReader in) {
@@ -81,6 +140,7 @@ public record NodeReport(
                 in.struct(Commits::read),
                 in.int32(),
                 in.bool(),
-                in.list(ByteReader::int32));
+                in.list(ByteReader::int32),
+                in.bool());
     }
 }

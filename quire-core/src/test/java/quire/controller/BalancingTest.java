@@ -1,256 +1,240 @@
 package quire.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static quire.model.JournalKind.HOT;
+import static quire.model.JournalKind.QUIET;
 
+import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.controller.placement.PoolLayout;
 import quire.model.JournalRow;
+import quire.model.Piece;
+import quire.model.Route;
 import quire.protocol.ControlMessage.Yield;
 
+@Execution(ExecutionMode.CONCURRENT)
 class BalancingTest {
-    record Skew(double zipf, long seed) {
-        ModelCluster settledCluster() {
-            ModelCluster cluster = new ModelCluster(30, zipf, seed);
-            cluster.utilisation = 0.2;
-            cluster.run(600);
-            cluster.forgetMoves();
-            return cluster;
-        }
+    static final double TRAFFIC = 1.5e9;
+    private static final int HOT_TENANTS = 60;
+
+    static List<Long> hotSet(ModelCluster cluster, int firstTenant, int crowd) {
+        return IntStream.range(firstTenant, firstTenant + HOT_TENANTS)
+                .mapToObj(tenant -> cluster.partitionsOf(tenant % crowd))
+                .flatMap(List::stream)
+                .toList();
     }
 
-    static Stream<Skew> skews() {
-        return Stream.of(new Skew(0.5, 1), new Skew(0.75, 2), new Skew(1, 3));
-    }
-
-    @ParameterizedTest
-    @MethodSource("skews")
-    void loadEvensOutInFewMovesAndThenKeepsStill(Skew skew) {
-        ModelCluster cluster = new ModelCluster(30, skew.zipf(), skew.seed());
-        cluster.utilisation = 0.2;
-
-        cluster.run(300);
-
-        assertEven(cluster);
-        assertThat(cluster.handovers).hasSizeLessThan(80);
-        assertThat(cluster.replicaMoves).hasSizeLessThan(60);
+    static ModelCluster settled(double zipf) {
+        ModelCluster cluster = new ModelCluster(30, 3000, 1);
+        cluster.traffic.heat(hotSet(cluster, 0, 3000), zipf, TRAFFIC);
+        cluster.run(200);
         cluster.forgetMoves();
-        cluster.run(900);
-        assertStill(cluster);
+        return cluster;
     }
 
-    /** Wherever a limit is put, chance now and then takes a node over it that was just within. */
-    private static void assertStill(ModelCluster cluster) {
-        assertThat(cluster.handovers.size() + cluster.replicaMoves.size()).isLessThan(10);
-    }
-
-    /** A node may be left with two heavy journals, if either would overload the only nodes that could take it. */
     private static void assertEven(ModelCluster cluster) {
-        assertThat(cluster.overNodes(cluster::led).getMax()).isLessThan(Math.max(1.5, 1.05 * cluster.hottest()));
-        assertThat(cluster.overNodes(cluster::held).getMax()).isLessThan(Math.max(1.3, 0.65 * cluster.hottest()));
-        assertThat(cluster.overNodes(cluster::replicas).getMax()).isEqualTo(30);
-        assertThat(cluster.journals())
-                .allMatch(row -> row.replicas().stream()
-                                .map(node -> cluster.node(node).rack())
-                                .distinct()
-                                .count()
-                        == 3);
+        double hottest = cluster.traffic.hottestShare();
+        assertThat(cluster.traffic.mostLed()).isLessThan(Math.max(1.13, 1.05 * hottest));
+        assertThat(cluster.traffic.mostHeld()).isLessThan(Math.max(1.13, 0.55 * hottest));
     }
 
     @ParameterizedTest
-    @MethodSource("skews")
-    void aClusterThatGrowsTenfoldEndsEven(Skew skew) {
-        ModelCluster cluster = new ModelCluster(3, skew.zipf(), skew.seed());
-        cluster.utilisation = 0.2;
-        cluster.traffic = 1e7;
-        cluster.run(30);
+    @ValueSource(doubles = {0.3, 0.5, 0.75, 1})
+    void hotPartitionsInTenJournalsSpreadOutAndThenKeepStill(double zipf) {
+        ModelCluster cluster = new ModelCluster(30, 3000, 1);
+        List<Long> hot = hotSet(cluster, 0, 3000);
+        List<JournalRow> ten = new ArrayList<>(cluster.journals(QUIET));
+        Collections.shuffle(ten, new Random(1));
+        IntStream.range(0, hot.size()).forEach(i -> cluster.move(hot.get(i), ten.get(i / 5 % 10)));
+        cluster.forgetMoves();
 
-        cluster.addNodes(27);
-        cluster.run(300);
+        cluster.traffic.heat(hot, zipf, TRAFFIC);
+        cluster.run(2);
+        assertThat(hot).allMatch(partition -> cluster.journalOf(partition).kind() == HOT);
+        cluster.run(58);
 
         assertEven(cluster);
-        assertThat(cluster.replicaMoves).as("810 are unavoidable").hasSizeLessThan(880);
+        assertThat(cluster.moves()).hasSizeLessThan(380).allMatch(route -> hot.contains(route.partitionId()));
+        cluster.commits.clear();
+        cluster.run(300);
+        assertThat(cluster.moves()).hasSizeLessThan(10);
+        assertThat(cluster.handovers).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {130, 3600})
+    void aHotSetThatChangesEveryHalfMinuteStaysEvenInFewPiecesAndGoesHomeAfterwards(int crowd) {
+        ModelCluster cluster = new ModelCluster(30, 3600, 1);
+        double busiest = 0;
+
+        for (int turn = 0; turn < 60; turn++) {
+            cluster.traffic.heat(hotSet(cluster, turn * HOT_TENANTS, crowd), 0.3, TRAFFIC);
+            for (int second = 0; second < 30; second++) {
+                cluster.run(1);
+                busiest += cluster.traffic.mostLed() / 1800;
+            }
+        }
+        cluster.traffic.rates.clear();
+        cluster.run(100);
+
+        assertThat(busiest).isLessThan(1.2);
+        assertThat(cluster.traffic.mostPieces()).isLessThanOrEqualTo(16);
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(IntStream.range(0, crowd)).allMatch(tenant -> isTogether(cluster, tenant));
+    }
+
+    private static boolean isTogether(ModelCluster cluster, int tenant) {
+        List<JournalRow> journals = cluster.partitionsOf(tenant).stream()
+                .map(cluster::journalOf)
+                .distinct()
+                .toList();
+        return journals.size() == 1 && journals.getFirst().kind() == QUIET;
     }
 
     @Test
-    void nodesThatJoinTogetherTakeDifferentJournalsAndAFairSampleOfTheLoad() {
-        ModelCluster cluster = new ModelCluster(28, 0.5, 1);
-        cluster.run(3);
+    void fourEqualPartitionsOnThreeNodesAreNotPassedRound() {
+        ModelCluster cluster = new ModelCluster(3, 10, 1);
 
-        cluster.addNodes(2);
-        cluster.run(18);
+        cluster.traffic.heat(cluster.partitionsOf(0).subList(0, 4), 0, 8e6);
+        cluster.run(1200);
 
-        assertThat(cluster.journals())
-                .filteredOn(row -> row.replicas().containsAll(List.of(28, 29)))
-                .hasSizeLessThan(5);
-        assertThat(List.of(28, 29))
-                .allSatisfy(node -> assertThat(cluster.held(node)).isBetween(0.7, 1.2));
+        assertThat(cluster.traffic.mostLed()).isLessThan(1.51);
+        assertThat(cluster.moves()).hasSize(4);
+    }
+
+    @Test
+    void silentPartitionsGoHomeThoughTheirLeaderAndTheControllerChangeAndRequestsAreLost() {
+        ModelCluster cluster = new ModelCluster(6, 10, 1);
+        JournalRow home = cluster.journalOf(cluster.partitionsOf(0).getFirst());
+        cluster.lostRequests = 0.5;
+        cluster.traffic.heat(cluster.partitionsOf(0), 0, 1e7);
+        cluster.run(10);
+        assertThat(cluster.partitionsOf(0))
+                .allMatch(partition -> cluster.journalOf(partition).kind() == HOT);
+        cluster.traffic.rates.clear();
+
+        for (int node = 0; node < 6; node++) {
+            cluster.stop(node);
+            cluster.replaceController();
+            cluster.run(3);
+            cluster.start(node);
+            cluster.run(5);
+        }
+        cluster.run(90);
+
+        assertThat(cluster.partitionsOf(0))
+                .allMatch(partition -> cluster.journalOf(partition).id() == home.id());
+        assertThat(cluster.traffic.mostPieces()).isEqualTo(3);
+    }
+
+    @Test
+    void theWaitToGoHomeDoublesAtEachReturn() {
+        ModelCluster cluster = new ModelCluster(3, 1, 1);
+        long partition = cluster.partitionsOf(0).getFirst();
+
+        for (int wait : List.of(60, 120, 240, 480)) {
+            cluster.traffic.heat(List.of(partition), 0, 1e6);
+            cluster.run(5);
+            cluster.traffic.rates.clear();
+            cluster.replaceController();
+            cluster.run(wait);
+            assertThat(cluster.journalOf(partition).kind()).isEqualTo(HOT);
+            cluster.run(20);
+            assertThat(cluster.journalOf(partition).kind()).isEqualTo(QUIET);
+        }
+    }
+
+    @Test
+    void nearTheCapAPartitionStaysInItsHotJournal() {
+        ModelCluster cluster = new ModelCluster(3, 1, 1);
+        long partition = cluster.partitionsOf(0).getFirst();
+        IntStream.range(0, Piece.MAX_PIECES - 2)
+                .forEach(i -> cluster.move(partition, cluster.journals(HOT).get(i % 2)));
+
+        cluster.run(600);
+
+        assertThat(cluster.journalOf(partition).kind()).isEqualTo(HOT);
+    }
+
+    @Test
+    void aClusterThatGrowsTenfoldEndsEvenWithItsTenantsTogetherThoughTheControllerChanges() {
+        ModelCluster cluster = new ModelCluster(3, 30_000, 1);
+        List<Long> hot = hotSet(cluster, 0, 30_000);
+        cluster.traffic.heat(hot, 0.3, TRAFFIC / 10);
+        cluster.lostRequests = 0.001;
+        cluster.run(30);
+        cluster.forgetMoves();
+
+        for (int i = 0; i < 9; i++) {
+            cluster.addNodes(3);
+            cluster.run(5);
+        }
+        cluster.run(100);
+        cluster.replaceController();
+        cluster.run(300);
+
+        assertThat(cluster.mostPartitionsLed()).isLessThan(1.1);
+        assertEven(cluster);
+        assertThat(IntStream.range(HOT_TENANTS, 30_000)).allMatch(tenant -> isTogether(cluster, tenant));
+        assertThat(cluster.moves()).as("135,000 are unavoidable").hasSizeLessThan(137_000);
+        assertThat(cluster.commits).allMatch(routes -> routes.size() < 600);
+        cluster.forgetMoves();
+        cluster.run(100);
+        assertThat(cluster.moves()).hasSizeLessThan(10);
+    }
+
+    @Test
+    void aSingleNewNodeGetsItsShareOfTenants() {
+        ModelCluster cluster = new ModelCluster(9, 300, 1);
+
+        cluster.addNodes(1);
+        cluster.run(90);
+
+        assertThat(cluster.mostPartitionsLed()).isLessThan(1.1);
+        assertThat(cluster.moves().size()).isBetween(125, 160);
     }
 
     @Test
     void aNodeThatWasAwayWhenTheFirstJournalsWereMadeGetsItsShareOfLeadership() {
-        ModelCluster cluster = new ModelCluster(3, 1);
-        cluster.traffic = 0;
+        ModelCluster cluster = new ModelCluster(3, new PoolLayout.Fixed(300), 1);
         cluster.addNodes(30);
         cluster.run(5);
         cluster.stop(29);
-        cluster.addJournals(0);
+        cluster.addTenants(100);
 
         cluster.start(29);
         cluster.run(120);
 
-        assertThat(Collections.frequency(cluster.leaders(), 29)).isGreaterThanOrEqualTo(7);
-    }
-
-    @Test
-    void aNodeTooLoadedToKeepUpGivesAwayWhatItHasFallenBehindOn() {
-        ModelCluster cluster = new ModelCluster(30, 0.5, 1);
-        cluster.utilisation = 0.1;
-        cluster.heatUp(4);
-        cluster.speeds.put(4, 1.0);
-        cluster.heldAtMost = 1.5;
-        assertThat(cluster.held(4)).isGreaterThan(3);
-
-        cluster.run(100);
-
-        assertThat(cluster.held(4)).isLessThan(1.5);
-    }
-
-    @Test
-    void theMoreThereIsToCopyTheLongerASwapWaits() {
-        ModelCluster cluster = new ModelCluster(30, 0.5, 1);
-        cluster.retentionSeconds = 10_000;
-        cluster.run(5);
-        long movingToEvenCounts = moving(cluster);
-
-        cluster.run(200);
-        assertThat(moving(cluster)).isLessThanOrEqualTo(movingToEvenCounts);
-
-        cluster.run(1500);
-        assertThat(cluster.replicaMoves).hasSizeGreaterThan((int) movingToEvenCounts);
-    }
-
-    private static long moving(ModelCluster cluster) {
-        return cluster.replicaMoves.size()
-                + cluster.journals().stream()
-                        .filter(row -> row.leaving() != JournalRow.NOBODY)
-                        .count();
-    }
-
-    @Test
-    void stragglersShedLeadershipAndThenReplicasWhileTheRestKeepTheirs() {
-        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
-        cluster.utilisation = 0.55;
-        cluster.speeds.putAll(Map.of(1, 0.2, 7, 0.5, 13, 0.5, 19, 0.5, 25, 0.5));
-
-        cluster.run(30);
-        assertThat(cluster.led(1)).isLessThan(0.6);
-        assertThat(cluster.replicaMoves).isEmpty();
-
-        cluster.run(150);
-        assertThat(cluster.overNodes(cluster::busy).getMax()).isLessThan(0.85);
-        assertThat(cluster.held(1)).isLessThan(0.6);
-        assertThat(IntStream.range(0, 30).filter(node -> !cluster.speeds.containsKey(node)))
-                .allMatch(node -> cluster.led(node) > 0.7 && cluster.held(node) > 0.7);
-
-        cluster.forgetMoves();
-        cluster.replaceController();
-        cluster.run(500);
-        assertThat(cluster.handovers.size() + cluster.replicaMoves.size()).isLessThan(5);
-    }
-
-    @Test
-    void aHotJournalWhoseLeaderCommitsLateGetsThatNodeToItself() {
-        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
-        JournalRow hottest =
-                Collections.max(cluster.journals(), Comparator.comparing(row -> cluster.shareOf(row.id())));
-
-        cluster.crowded.add(hottest.leader());
-        cluster.run(40);
-
-        assertThat(cluster.journals())
-                .filteredOn(row -> row.leader() == hottest.leader())
-                .map(JournalRow::id)
-                .containsExactly(hottest.id());
-        cluster.forgetMoves();
-        cluster.run(500);
-        assertThat(cluster.handovers).noneMatch(handover -> handover.successor() == hottest.leader());
-    }
-
-    @Test
-    void theHottestJournalSoonLosesAFollowerThatStaysLate() {
-        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
-        JournalRow hottest =
-                Collections.max(cluster.journals(), Comparator.comparing(row -> cluster.shareOf(row.id())));
-        int follower = hottest.replicas().getLast();
-
-        cluster.utilisation = 0.55;
-        cluster.speeds.put(follower, 0.3);
-        cluster.run(50);
-
-        assertThat(cluster.journals().get(hottest.id()).replicas()).doesNotContain(follower);
-    }
-
-    @Test
-    void aStragglerThatRecoversGetsItsShareBack() {
-        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
-        cluster.utilisation = 0.55;
-        cluster.speeds.put(1, 0.5);
-        cluster.run(120);
-        assertThat(cluster.led(1)).isLessThan(0.6);
-
-        cluster.speeds.clear();
-        cluster.run(1400);
-
-        assertThat(cluster.led(1)).isGreaterThan(0.7);
-    }
-
-    @Test
-    void aClusterThatIsSaturatedThroughoutMovesNothing() {
-        ModelCluster cluster = new Skew(0.5, 1).settledCluster();
-
-        cluster.utilisation = 2;
-        cluster.run(600);
-
-        assertThat(cluster.handovers).isEmpty();
-        assertThat(cluster.replicaMoves).isEmpty();
-    }
-
-    @Test
-    void aJournalTooHeavyForAnyNodeIsNotPassedRound() {
-        ModelCluster cluster = new Skew(1, 1).settledCluster();
-
-        cluster.utilisation = 0.5;
-        cluster.run(1200);
-
-        assertThat(cluster.handovers)
-                .filteredOn(handover -> 30 * cluster.shareOf(handover.journal()) == cluster.hottest())
-                .hasSizeLessThanOrEqualTo(1);
+        assertThat(cluster.journalsLedBy(29)).isGreaterThanOrEqualTo(7);
     }
 
     @ParameterizedTest
-    @MethodSource("skews")
-    void trafficThatRisesAndStopsAsAWholeStartsNoNewBalancing(Skew skew) {
-        ModelCluster cluster = skew.settledCluster();
+    @ValueSource(doubles = {0.5, 1})
+    void trafficThatRisesAndStopsAsAWholeStartsNoNewBalancing(double zipf) {
+        ModelCluster cluster = settled(zipf);
+        var full = new LinkedHashMap<>(cluster.traffic.rates);
 
-        for (double traffic : List.of(0.0, 1e7, 0.0, 1e8, 3e8, 3e9, 0.0)) {
-            cluster.traffic = traffic;
-            cluster.run(40);
+        for (double part : List.of(1e-9, 0.01, 1e-9, 0.1, 0.2, 2.0, 1e-9)) {
+            full.forEach((partition, rate) -> cluster.traffic.rates.put(partition, part * rate));
+            cluster.run(15);
         }
 
-        assertStill(cluster);
+        assertThat(cluster.moves()).hasSizeLessThan(10);
+        assertThat(cluster.handovers).isEmpty();
     }
 
-    @ParameterizedTest
-    @MethodSource("skews")
-    void aRestartMovesOnlyThatNodesJournalsAndTheLightestComeBackFirst(Skew skew) {
-        ModelCluster cluster = skew.settledCluster();
+    @Test
+    void aRestartMovesNoPartitionAndOnlyThatNodesJournalsAndTheLightestComeBackFirst() {
+        ModelCluster cluster = settled(0.5);
         List<Integer> leaders = cluster.leaders();
 
         for (int node = 0; node < 30; node++) {
@@ -262,19 +246,19 @@ class BalancingTest {
 
             assertThat(cluster.handovers).allMatch(handover -> leaders.get(handover.journal()) == restarted);
             assertThat(cluster.leaders()).isEqualTo(leaders);
-            List<Double> shares = cluster.handovers.stream()
-                    .map(Yield::journal)
-                    .map(cluster::shareOf)
-                    .toList();
-            assertThat(shares.getFirst()).isLessThanOrEqualTo(shares.getLast());
-            cluster.forgetMoves();
+            assertThat(cluster.handovers.stream()
+                            .map(Yield::journal)
+                            .map(cluster.journals()::get)
+                            .map(JournalRow::kind))
+                    .endsWith(HOT);
+            cluster.handovers.clear();
         }
+        assertThat(cluster.moves()).isEmpty();
     }
 
-    @ParameterizedTest
-    @MethodSource("skews")
-    void aNewControllerKnowsWhereJournalsBelong(Skew skew) {
-        ModelCluster cluster = skew.settledCluster();
+    @Test
+    void aNewControllerKnowsWhereJournalsAndPartitionsBelong() {
+        ModelCluster cluster = settled(0.5);
         List<Integer> leaders = cluster.leaders();
 
         cluster.stop(0);
@@ -284,5 +268,36 @@ class BalancingTest {
         cluster.run(60);
 
         assertThat(cluster.leaders()).isEqualTo(leaders);
+        assertThat(cluster.moves()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatIsBackAfterALongAbsenceLeadsItsShareAgainAndNoTenantIsRehomed() {
+        ModelCluster cluster = new ModelCluster(9, 3000, 1);
+        long led = cluster.journalsLedBy(4);
+
+        cluster.stop(4);
+        cluster.run(400);
+        cluster.start(4);
+        cluster.run(60);
+
+        assertThat(cluster.journalsLedBy(4)).isBetween(led - 1, led + 1);
+        assertThat(cluster.mostPartitionsLed()).isLessThan(1.02);
+        assertThat(cluster.moves()).isEmpty();
+    }
+
+    @Test
+    void hotPartitionsLeaveJournalsWhoseReplicaIsGoneForGood() {
+        ModelCluster cluster = settled(0.5);
+        List<Long> exposed = cluster.traffic.rates.keySet().stream()
+                .filter(partition -> cluster.journalOf(partition).replicas().contains(4))
+                .toList();
+
+        cluster.stop(4);
+        cluster.run(290);
+        assertThat(cluster.moves()).isEmpty();
+        cluster.run(320);
+
+        assertThat(cluster.moves().stream().map(Route::partitionId)).containsAll(exposed);
     }
 }

@@ -2,318 +2,250 @@ package quire.controller;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.IntToDoubleFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import quire.controller.balance.LoadBalancer;
+import java.util.stream.Stream;
 import quire.controller.commit.PendingCommit;
 import quire.controller.election.LeaderElector;
 import quire.controller.membership.FailureDetector;
-import quire.controller.placement.BalancingPolicy;
+import quire.controller.move.PartitionMover;
 import quire.controller.placement.JournalPool;
+import quire.controller.placement.PartitionAssigner;
 import quire.controller.placement.PoolLayout;
 import quire.controller.placement.ReassignmentPlanner;
-import quire.controller.placement.ReplicaPlacer;
+import quire.controller.policy.MovePolicy;
 import quire.model.Address;
+import quire.model.Catalog;
+import quire.model.Change;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
+import quire.model.Message;
 import quire.model.NodeInfo;
 import quire.model.NodeInfo.Duty;
 import quire.model.NodeInfo.Liveness;
+import quire.model.Route;
 import quire.model.Ticks;
-import quire.model.Topology;
+import quire.model.Topic;
+import quire.protocol.ControlMessage.ReadyToMove;
 import quire.protocol.ControlMessage.Yield;
+import quire.protocol.MoveMessage.RequestMoves;
 import quire.protocol.NodeReport;
-import quire.protocol.NodeReport.Commits;
-import quire.protocol.NodeReport.Delay;
-import quire.protocol.NodeReport.Load;
 
-/** The controller's balancing, a second at a time, over 300 journals whose nodes are only arithmetic. */
+/**
+ * The controller's policy and the leaders' meters at full size, a tick at a time, over nodes that are only arithmetic. A
+ * move takes a tick, and a replica is in sync a second after it is added.
+ */
 final class ModelCluster {
-    private static final int JOURNALS = 300;
-    private static final int HOT_PARTITIONS = 300;
-    private static final double QUIET_SHARE = 0.06;
-    private static final double NOISE = 0.3;
-    private static final double COPIED_BYTES_PER_SECOND = 100e6;
+    static final int PER_TENANT = 5;
+
+    final ClusterState state = new ClusterState();
+    final Catalog catalog = state.catalog();
+    final ModelTraffic traffic;
 
     /** The leaders that stepped aside, in order. */
     final List<Yield> handovers = new ArrayList<>();
 
-    /** A journal for each replica that was copied. */
-    final List<Integer> replicaMoves = new ArrayList<>();
+    /** The new routes of each commit that had any. */
+    final List<List<Route>> commits = new ArrayList<>();
 
-    /** Of the nodes that are slower than the rest. */
-    final Map<Integer, Double> speeds = new HashMap<>();
-
-    /** Nodes whose commits are slow while they lead more than the hottest journal's worth. */
-    final Set<Integer> crowded = new HashSet<>();
-
-    /** What all the journals' writes cost a second. */
-    double traffic = 1.5e9;
-
-    double retentionSeconds = 10;
-
-    /** With more, a node that has a speed of its own falls out of its hot journals' in-sync sets. */
-    double heldAtMost = Double.MAX_VALUE;
-
-    /** How busy an average node is. */
-    double utilisation = 0.5;
+    /** The part of the requests for moves that never arrive. */
+    double lostRequests;
 
     private final int racks;
     private final Random random;
-    private final double[] shares = new double[JOURNALS];
-    private final Map<Integer, Double> bytesCopied = new HashMap<>();
-    private final Map<Integer, Integer> reliefs = new HashMap<>();
+    private final JournalPool pool;
     private final FailureDetector detector = new FailureDetector(1500, 600_000);
-    private final PendingCommit pending = new PendingCommit(new Topology(new TreeMap<>(), List.of()));
-    private BalancingPolicy policy = new LoadBalancer(detector);
-    private ReassignmentPlanner planner =
-            new ReassignmentPlanner(detector, new JournalPool(new PoolLayout.Fixed(JOURNALS)), policy);
+    private final Map<Integer, Integer> reliefs = new HashMap<>();
+    private final List<RequestMoves> requests = new ArrayList<>();
+    private PartitionMover mover;
+    private MovePolicy policy;
+    private ReassignmentPlanner planner;
+    private long tick;
 
-    ModelCluster(int nodes, double zipf, long seed) {
-        this(nodes, 3, zipf, seed);
-    }
-
-    ModelCluster(int nodes, int racks, double zipf, long seed) {
-        this(racks, seed);
+    ModelCluster(int nodes, int tenants, long seed) {
+        this(3, new PoolLayout.PerNode(10, 5, PoolLayout.GROUP_JOURNALS, 4), seed);
         addNodes(nodes);
-        addJournals(zipf);
+        run(1);
+        addTenants(tenants);
+        run(3);
     }
 
     /** With neither nodes nor journals yet. */
-    ModelCluster(int racks, long seed) {
+    ModelCluster(int racks, PoolLayout layout, long seed) {
         this.racks = racks;
         random = new Random(seed);
+        pool = new JournalPool(layout);
+        traffic = new ModelTraffic(state, random);
+        replaceController();
     }
 
-    /** On the nodes that are running. */
-    void addJournals(double zipf) {
-        List<NodeInfo> running =
-                pending.nodes().stream().filter(NodeInfo::isRunning).toList();
-        ReplicaPlacer placer = new ReplicaPlacer(pending.topology(), PoolLayout.ANY_WIDTH);
-        IntStream.range(0, JOURNALS).forEach(id -> pending.put(placer.newJournal(id, JournalKind.QUIET, running)));
-        double sum = IntStream.rangeClosed(1, HOT_PARTITIONS)
-                .mapToDouble(rank -> Math.pow(rank, -zipf))
-                .sum();
-        Arrays.fill(shares, QUIET_SHARE / JOURNALS);
-        for (int rank = 1; rank <= HOT_PARTITIONS; rank++) {
-            shares[random.nextInt(JOURNALS)] += (1 - QUIET_SHARE) * Math.pow(rank, -zipf) / sum;
+    void replaceController() {
+        mover = new PartitionMover(state, this::send);
+        policy = new MovePolicy(state, detector, mover);
+        planner = new ReassignmentPlanner(detector, pool, policy);
+    }
+
+    private void send(int node, Message message) {
+        if (message instanceof RequestMoves request && random.nextDouble() >= lostRequests) {
+            requests.add(request);
         }
     }
 
     void addNodes(int count) {
-        for (int i = 0; i < count; i++) {
-            int id = pending.nodes().size();
-            pending.put(new NodeInfo(
-                    new Member(id, 1, 1),
-                    new Address("node" + id, 9092),
-                    "rack" + id % racks,
-                    Liveness.LIVE,
-                    Duty.NORMAL));
-        }
+        commit(pending -> {
+            for (int i = 0; i < count; i++) {
+                int id = pending.nodes().size();
+                var address = new Address("node" + id, 9092);
+                pending.put(
+                        new NodeInfo(new Member(id, 1, 1), address, "rack" + id % racks, Liveness.LIVE, Duty.NORMAL));
+            }
+        });
+    }
+
+    /** Each has one topic, whose number is one more than the tenant's. The group shards come last. */
+    void addTenants(int count) {
+        commit(pending -> {
+            var assigner = new PartitionAssigner(catalog, pending, pool);
+            for (int tenant = 0; tenant <= count; tenant++) {
+                String name = tenant < count ? "t" + tenant + ".events" : Topic.GROUPS;
+                var empty = new Topic(name, tenant + 1, 0, 0, new int[0], Map.of());
+                pending.add(new Change.PutTopic(assigner.grow(empty, tenant < count ? PER_TENANT : 61, Stream.of())));
+            }
+        });
+    }
+
+    List<Long> partitionsOf(int tenant) {
+        Topic topic = Objects.requireNonNull(catalog.topic(tenant + 1L));
+        return IntStream.range(0, PER_TENANT).mapToObj(topic::partitionId).toList();
+    }
+
+    /** As an operator would. */
+    void move(long partition, JournalRow to) {
+        Route route = traffic.routeOf(partition);
+        commit(pending -> pending.add(new Change.PutRoute(route.movedTo(to, journalOf(partition)))));
     }
 
     void stop(int id) {
-        pending.put(node(id).with(Liveness.FENCED));
+        commit(pending -> pending.put(node(id).with(Liveness.FENCED)));
     }
 
     void start(int id) {
-        pending.put(node(id).with(Liveness.LIVE));
+        commit(pending -> pending.put(node(id).with(Liveness.LIVE)));
         detector.putOnProbation(id);
-    }
-
-    void replaceController() {
-        policy = new LoadBalancer(detector);
-        planner = new ReassignmentPlanner(detector, new JournalPool(new PoolLayout.Fixed(JOURNALS)), policy);
     }
 
     void forgetMoves() {
         handovers.clear();
-        replicaMoves.clear();
+        commits.clear();
     }
 
-    void run(int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            IntStream.range(0, Ticks.PER_SECOND).forEach(_ -> detector.tick());
-            report();
-            new LeaderElector(detector, policy).fillVacancies(pending);
-            journals().forEach(this::replicate);
-            for (Yield request : planner.plan(pending)) {
-                handovers.add(request);
-                pending.put(pending.topology().journal(request.journal()).withLeader(request.successor()));
+    List<Route> moves() {
+        return commits.stream().flatMap(List::stream).toList();
+    }
+
+    void run(double seconds) {
+        for (int i = 0; i < Math.round(seconds * Ticks.PER_SECOND); i++) {
+            detector.tick();
+            traffic.tick();
+            if (++tick % 2 == 0) {
+                report();
+            }
+            vouch();
+            policy.tick();
+            if (tick % Ticks.PER_SECOND == 0) {
+                commit(this::plan);
+            }
+            if (mover.hasWork()) {
+                commit(mover::decide);
             }
         }
     }
 
     private void report() {
-        double[] delays = IntStream.range(0, pending.nodes().size())
-                .mapToDouble(this::delayMicros)
-                .toArray();
-        for (NodeInfo node :
-                pending.nodes().stream().filter(NodeInfo::isRunning).toList()) {
-            List<Load> loads = new ArrayList<>();
-            List<Delay> races = new ArrayList<>();
-            Commits commits = new Commits(0, 0);
-            for (JournalRow row : pending.topology().journals()) {
-                if (row.leader() == node.id()) {
-                    loads.add(new Load(row.id(), (long) (traffic * shares[row.id()] * noise()), retainedBytes(row)));
-                    race(row, delays, races);
-                    commits = commits.plus(commits(row, delays));
-                }
+        Map<Integer, NodeReport> reports = traffic.reports(node -> reliefs.getOrDefault(node, 0));
+        reports.forEach((id, report) -> {
+            detector.answered(node(id), false);
+            planner.report(id, report);
+            reliefs.put(id, policy.relief(id));
+        });
+    }
+
+    private void vouch() {
+        for (RequestMoves request : requests) {
+            int leader = state.topology().journal(request.journal()).leader();
+            mover.onReady(node(leader).member(), new ReadyToMove(request.journal(), request.epoch(), request.moves()));
+        }
+        requests.clear();
+    }
+
+    private void plan(PendingCommit pending) {
+        new LeaderElector(detector, policy).fillVacancies(pending);
+        for (JournalRow row : pending.journals()) {
+            List<Member> members = row.replicas().stream()
+                    .map(this::node)
+                    .filter(node -> node.isRunning() && !traffic.isSwampedBy(row, node.id()))
+                    .map(NodeInfo::member)
+                    .toList();
+            if (members.size() >= JournalRow.MIN_COPIES && !members.equals(row.inSync())) {
+                pending.put(row.withInSync(members));
             }
-            detector.answered(node, false);
-            planner.report(
-                    node.id(),
-                    new NodeReport(loads, races, commits, reliefs.getOrDefault(node.id(), 0), true, List.of()));
-            reliefs.put(node.id(), policy.relief(node.id()));
+        }
+        for (Yield request : planner.plan(pending)) {
+            handovers.add(request);
+            pending.put(pending.topology().journal(request.journal()).withLeader(request.successor()));
         }
     }
 
-    private void race(JournalRow row, double[] delays, List<Delay> races) {
-        List<Integer> followers = row.inSync().stream()
-                .map(Member::node)
-                .filter(id -> id != row.leader())
+    private void commit(Consumer<PendingCommit> decide) {
+        PendingCommit pending = new PendingCommit(state.topology());
+        decide.accept(pending);
+        List<Change> changes = pending.changes();
+        state.apply(new ChangeSet(state.version() + 1, changes), ClusterState.Observer.NONE);
+        List<Route> routes = changes.stream()
+                .flatMap(change -> change instanceof Change.PutRoute(Route route) ? Stream.of(route) : Stream.of())
                 .toList();
-        if (followers.size() == 2 && traffic > 0) {
-            long first = (long) (delays[followers.getFirst()] * random.nextExponential());
-            long last = (long) (delays[followers.getLast()] * random.nextExponential());
-            races.add(new Delay(followers.getFirst(), 1, first, last));
-            races.add(new Delay(followers.getLast(), 1, last, first));
+        traffic.onCommit(routes);
+        if (!routes.isEmpty()) {
+            commits.add(routes);
         }
-    }
-
-    private Commits commits(JournalRow row, double[] delays) {
-        long batches = (long) (traffic / 1e4 * shares[row.id()]);
-        double slowest = row.inSync().stream()
-                .mapToDouble(member -> delays[member.node()])
-                .max()
-                .orElseThrow();
-        double sending = crowded.contains(row.leader()) ? 60_000 * Math.max(0, led(row.leader()) - hottest()) / 0.2 : 0;
-        return new Commits(batches, (long) (batches * (delays[row.leader()] + slowest + sending)));
-    }
-
-    /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows no longer. */
-    private double delayMicros(int node) {
-        return 3000 / Math.max(0.02, 1 - busy(node)) * noise();
-    }
-
-    /** Leading is three fifths of the work. */
-    double busy(int node) {
-        return utilisation * (0.6 * led(node) + 0.4 * held(node)) / speeds.getOrDefault(node, 1.0);
-    }
-
-    private double noise() {
-        return Math.max(0, 1 + NOISE * random.nextGaussian());
-    }
-
-    private long retainedBytes(JournalRow row) {
-        return (long) (traffic * shares[row.id()] * retentionSeconds);
-    }
-
-    private void replicate(JournalRow row) {
-        int copying = row.leaving() != JournalRow.NOBODY && !copy(row)
-                ? row.replicas().getLast()
-                : JournalRow.NOBODY;
-        List<Member> members = row.replicas().stream()
-                .map(this::node)
-                .filter(node -> node.isRunning() && node.id() != copying && !isSwampedBy(row, node.id()))
-                .map(NodeInfo::member)
-                .toList();
-        if (!members.equals(row.inSync())) {
-            pending.put(row.withInSync(members));
-        }
-    }
-
-    private boolean isSwampedBy(JournalRow row, int node) {
-        return node != row.leader()
-                && shares[row.id()] > 2.0 / JOURNALS
-                && speeds.containsKey(node)
-                && held(node) > heldAtMost;
-    }
-
-    /** Gives the hottest shares to the journals of one node. */
-    void heatUp(int node) {
-        double[] sorted = Arrays.stream(shares).sorted().toArray();
-        int rank = 0;
-        for (JournalRow row : journals().stream()
-                .sorted(Comparator.comparing(row -> row.replicas().contains(node)))
-                .toList()) {
-            shares[row.id()] = sorted[rank++];
-        }
-    }
-
-    /** Returns whether the new replica has everything. */
-    private boolean copy(JournalRow row) {
-        if (row.memberOn(row.replicas().getLast()) != null) {
-            return true;
-        }
-        if (bytesCopied.merge(row.id(), COPIED_BYTES_PER_SECOND, Double::sum)
-                < retainedBytes(row) + COPIED_BYTES_PER_SECOND) {
-            return false;
-        }
-        bytesCopied.remove(row.id());
-        replicaMoves.add(row.id());
-        return true;
     }
 
     NodeInfo node(int id) {
-        return Objects.requireNonNull(pending.topology().node(id));
+        return Objects.requireNonNull(state.topology().node(id));
     }
 
     List<JournalRow> journals() {
-        return pending.journals();
+        return state.topology().journals();
+    }
+
+    List<JournalRow> journals(JournalKind kind) {
+        return journals().stream().filter(row -> row.kind() == kind).toList();
+    }
+
+    JournalRow journalOf(long partition) {
+        return state.topology().journal(traffic.routeOf(partition).journal());
     }
 
     List<Integer> leaders() {
         return journals().stream().map(JournalRow::leader).toList();
     }
 
-    double shareOf(int journal) {
-        return shares[journal];
+    long journalsLedBy(int node) {
+        return journals().stream().filter(row -> row.leader() == node).count();
     }
 
-    /** The traffic that a node leads, as a multiple of the mean. */
-    double led(int node) {
-        double share = 0;
-        for (JournalRow row : pending.topology().journals()) {
-            share += row.leader() == node ? shares[row.id()] : 0;
-        }
-        return share * pending.topology().nodes().size();
-    }
-
-    /** The traffic that it holds replicas of, as a multiple of the mean. */
-    double held(int node) {
-        double share = 0;
-        for (JournalRow row : pending.topology().journals()) {
-            share += row.replicas().contains(node) ? shares[row.id()] : 0;
-        }
-        return share * pending.topology().nodes().size() / JournalRow.COPIES;
-    }
-
-    double replicas(int node) {
-        return (double)
-                journals().stream().filter(row -> row.replicas().contains(node)).count();
-    }
-
-    /** What a node would lead with the hottest journal alone, which no balancing can improve on. */
-    double hottest() {
-        return pending.nodes().size() * Arrays.stream(shares).max().orElseThrow();
-    }
-
-    DoubleSummaryStatistics overNodes(IntToDoubleFunction measure) {
-        return pending.nodes().stream()
-                .mapToInt(NodeInfo::id)
-                .mapToDouble(measure)
-                .summaryStatistics();
+    /** The busiest node's led partitions, as a multiple of the mean. */
+    double mostPartitionsLed() {
+        double[] led = new double[state.topology().nodes().size()];
+        journals().forEach(row -> led[row.leader()] += catalog.partitionsIn(row.id()));
+        return Arrays.stream(led).max().orElseThrow() * led.length / catalog.partitionCount();
     }
 }

@@ -7,13 +7,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.controller.placement.PoolLayout;
 import quire.model.JournalRow;
 
 class PlacementTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 30})
     void journalsSeldomShareTheirNodesOrALinkFromLeaderToFollower(int racks) {
-        List<JournalRow> journals = new ModelCluster(30, racks, 0.5, 1).journals();
+        var cluster = new ModelCluster(racks, new PoolLayout.PerNode(10, 0, 0, PoolLayout.ANY_WIDTH), 1);
+        cluster.addNodes(30);
+        cluster.addTenants(1);
+        List<JournalRow> journals = cluster.journals();
 
         var journalsByLink = journals.stream()
                 .flatMap(row ->

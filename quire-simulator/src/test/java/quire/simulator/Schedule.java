@@ -90,7 +90,7 @@ final class Schedule {
     private void strikeWhileBalancing(Nemesis nemesis, Clients clients) {
         world.note(() -> "PHASE skewed load");
         var partitions = cluster.createTopic("skewed", 2 * cluster.nodes().size(), Map.of("retention.ms", "5000"));
-        Skew skew = new Skew(
+        Skew skew = Skew.quiet(
                 cluster, Stream.generate(() -> world.oneOf(partitions)).limit(6).toList());
         if (world.chance(0.5)) {
             world.oneOf(cluster.nodes()).slowDisk(ofMillis(world.between(50, 150)));

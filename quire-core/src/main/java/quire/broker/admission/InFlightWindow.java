@@ -30,7 +30,7 @@ public final class InFlightWindow {
         return new InFlightWindow(maxBytes, new HotWindowSize(maxBytes));
     }
 
-    static int costOf(byte[] batch) {
+    public static int costOf(byte[] batch) {
         return BATCH_COST + batch.length;
     }
 

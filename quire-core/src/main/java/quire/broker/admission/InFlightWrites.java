@@ -23,7 +23,6 @@ final class InFlightWrites {
     private final LongConsumer ackLatencies;
     private final ArrayDeque<Appended> appended = new ArrayDeque<>();
     private int appendedCost;
-    private long totalCost;
 
     InFlightWrites(
             Replica replica,
@@ -54,7 +53,6 @@ final class InFlightWrites {
     void await(ProducedBatch write, long baseOffset) {
         window.take(write.topic().tenant(), write.cost());
         appendedCost += write.cost();
-        totalCost += write.cost();
         appended.add(new Appended(write, replica.end(), baseOffset, nanos.getAsLong()));
     }
 
@@ -89,10 +87,5 @@ final class InFlightWrites {
         appendedCost -= first.write().cost();
         window.release(first.write().topic().tenant(), first.write().cost());
         return first;
-    }
-
-    /** The cost of all that it has admitted. */
-    long totalCost() {
-        return totalCost;
     }
 }

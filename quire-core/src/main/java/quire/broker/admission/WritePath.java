@@ -155,8 +155,4 @@ public final class WritePath {
             refusals.refuse(write, ifNot);
         }
     }
-
-    public long totalCost() {
-        return inFlight.totalCost();
-    }
 }

@@ -123,7 +123,7 @@ public final class Engine implements Broker {
                 telemetry,
                 backlogReads::acknowledged);
         var leaders = new LeaderRoleAssembler(
-                messenger, host, writePaths, backlogReads, history, delays, telemetry, led, listeners);
+                messenger, host, catalog, writePaths, backlogReads, history, delays, telemetry, led, listeners);
         var assembler = new JournalAssembler(
                 config,
                 host,

@@ -9,6 +9,7 @@ import quire.broker.link.NodeMessenger;
 import quire.broker.status.FollowerDelays;
 import quire.broker.status.Telemetry;
 import quire.model.ClusterState;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.protocol.ControlMessage;
 import quire.protocol.NodeReport;
@@ -61,17 +62,25 @@ final class HeartbeatResponder {
     private void sendPong(int controller, Store.Space space) {
         List<NodeReport.Load> loads = new ArrayList<>();
         List<Integer> holed = new ArrayList<>();
+        boolean awaitsHandoffs = false;
         for (HostedJournal journal : journals.all()) {
             LeaderRole leading = journal.roles().leading();
-            if (leading != null) {
-                loads.add(leading.load());
+            if (leading != null && leading.load() instanceof NodeReport.Load load) {
+                loads.add(load);
+                awaitsHandoffs |= journal.row().kind() == JournalKind.QUIET && journal.hasArrivals();
             }
             if (journal.hasHoles()) {
                 holed.add(journal.id());
             }
         }
         var report = new NodeReport(
-                loads, followerDelays.take(), telemetry.takeCommits(), relief, space == Store.Space.ENOUGH, holed);
+                loads,
+                followerDelays.take(),
+                telemetry.takeCommits(),
+                relief,
+                space == Store.Space.ENOUGH,
+                holed,
+                awaitsHandoffs);
         messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report));
     }
 }

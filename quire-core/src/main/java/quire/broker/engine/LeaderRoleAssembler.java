@@ -8,6 +8,8 @@ import quire.broker.history.HistoryReader;
 import quire.broker.journal.LeaderRole;
 import quire.broker.journal.LeaderRoleFactory;
 import quire.broker.journal.LedJournals;
+import quire.broker.load.JournalLoadMeter;
+import quire.broker.load.ReplicaPieces;
 import quire.broker.read.BacklogReads;
 import quire.broker.read.LeaderView;
 import quire.broker.read.PartitionReads;
@@ -18,6 +20,8 @@ import quire.broker.status.FollowerDelays;
 import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
 import quire.broker.status.Telemetry;
+import quire.model.Catalog;
+import quire.model.JournalKind;
 import quire.replication.JournalLeader;
 import quire.replication.Surroundings;
 
@@ -25,6 +29,7 @@ import quire.replication.Surroundings;
 final class LeaderRoleAssembler implements LeaderRoleFactory {
     private final Surroundings surroundings;
     private final Host host;
+    private final Catalog catalog;
     private final WritePathFactory writePaths;
     private final BacklogReads backlogReads;
     private final HistoryReader history;
@@ -36,6 +41,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
     LeaderRoleAssembler(
             Surroundings surroundings,
             Host host,
+            Catalog catalog,
             WritePathFactory writePaths,
             BacklogReads backlogReads,
             HistoryReader history,
@@ -45,6 +51,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
             Broker.Listener listeners) {
         this.surroundings = surroundings;
         this.host = host;
+        this.catalog = catalog;
         this.writePaths = writePaths;
         this.backlogReads = backlogReads;
         this.history = history;
@@ -65,6 +72,10 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         var view =
                 new LeaderView(log, deletions, journal.replica(), journal.clock(), reads, backlogReads, host.engine());
         var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);
+        var meter = new JournalLoadMeter(
+                journal.id(),
+                new ReplicaPieces(journal, catalog),
+                id -> journal.topology().journal(id).kind() == JournalKind.HOT);
         return new LeaderRole(
                 journal,
                 log,
@@ -72,6 +83,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 writePaths.create(journal, log, view, refusals),
                 deletions,
                 probe,
+                meter,
                 takeover,
                 led,
                 listeners);

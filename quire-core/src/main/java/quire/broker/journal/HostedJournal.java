@@ -127,6 +127,10 @@ public final class HostedJournal {
         repair.onDamaged(range);
     }
 
+    public boolean hasArrivals() {
+        return !moves.arriving().isEmpty();
+    }
+
     public boolean hasHoles() {
         return repair.isUnderWay();
     }

@@ -1,11 +1,14 @@
 package quire.broker.journal;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
+import quire.broker.admission.InFlightWindow;
 import quire.broker.admission.ProducedBatch;
 import quire.broker.admission.WritePath;
+import quire.broker.load.JournalLoadMeter;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.HistoryDeletions;
@@ -15,26 +18,22 @@ import quire.broker.status.TakeoverTimer;
 import quire.model.Entry;
 import quire.model.Payload;
 import quire.model.PieceIds;
-import quire.model.Ticks;
 import quire.protocol.NodeReport;
 import quire.replication.JournalLeader;
 
 /** This node's time as one journal's leader, from its election to the end of that epoch. */
 public final class LeaderRole {
-    private static final double LOAD_SMOOTHING = 0.2;
-
     private final LocalJournal journal;
     private final LeaderLog log;
     private final LedJournal view;
     private final WritePath writes;
     private final HistoryDeletions deletions;
     private final FollowerLatencyProbe probe;
+    private final JournalLoadMeter meter;
     private final TakeoverTimer takeover;
     private final LedJournals led;
     private final Broker.Listener listeners;
     private final ByteRateMeter committed = new ByteRateMeter();
-    private long costAtLastTick;
-    private double costPerSecond;
 
     public LeaderRole(
             LocalJournal journal,
@@ -43,6 +42,7 @@ public final class LeaderRole {
             WritePath writes,
             HistoryDeletions deletions,
             FollowerLatencyProbe probe,
+            JournalLoadMeter meter,
             TakeoverTimer takeover,
             LedJournals led,
             Broker.Listener listeners) {
@@ -52,6 +52,7 @@ public final class LeaderRole {
         this.writes = writes;
         this.deletions = deletions;
         this.probe = probe;
+        this.meter = meter;
         this.takeover = takeover;
         this.led = led;
         this.listeners = listeners;
@@ -77,7 +78,10 @@ public final class LeaderRole {
         if (log.isServing() && entry.payload() instanceof Payload.Batch batch) {
             writes.onApplied(entry, batch);
             committed.add(batch.bytes().length);
+            meter.written(batch.partitionId(), InFlightWindow.costOf(batch.bytes()));
             listeners.committed(PieceIds.partitionOf(batch.partitionId()));
+        } else if (entry.payload() instanceof Payload.ContinuePieces(var handoffs)) {
+            handoffs.forEach(handoff -> meter.arrived(handoff.route().pieceId()));
         }
     }
 
@@ -114,17 +118,16 @@ public final class LeaderRole {
         writes.tick();
         deletions.tick();
         committed.tick();
-        costPerSecond += LOAD_SMOOTHING * ((writes.totalCost() - costAtLastTick) * Ticks.PER_SECOND - costPerSecond);
-        costAtLastTick = writes.totalCost();
+        meter.tick();
     }
 
     long committedBytesPerSecond() {
         return committed.bytesPerSecond();
     }
 
-    public NodeReport.Load load() {
-        return new NodeReport.Load(
-                journal.id(), (long) costPerSecond, journal.replica().retainedBytes());
+    /** Null until it has measured for a while. */
+    public NodeReport.@Nullable Load load() {
+        return meter.load();
     }
 
     public void end() {

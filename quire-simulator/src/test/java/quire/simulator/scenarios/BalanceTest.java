@@ -96,24 +96,8 @@ class BalanceTest {
     }
 
     @Test
-    void hotJournalsThatShareANodeAreSpreadOutAndLoseNothing() {
-        List<SimulatedPartition> hot = onePerJournal().stream()
-                .filter(partition -> partition.replicas().contains(last))
-                .toList();
-        var first = hot.stream().map(partition -> partition.fill(3)).toList();
-
-        new Skew(cluster, hot);
-        cluster.runFor(ofSeconds(60));
-
-        assertThat(hot.stream().filter(partition -> partition.replicas().contains(last)))
-                .hasSizeLessThanOrEqualTo(8);
-        assertThat(cluster.nodes()).allMatch(node -> node.replicasHeld() == 12);
-        assertThat(hot).map(partition -> partition.consumeAll().subList(0, 3)).isEqualTo(first);
-    }
-
-    @Test
     void aStragglerIsRelievedOfLeadershipAndTheNextControllerRemembers() {
-        Skew skew = new Skew(cluster, onePerJournal());
+        Skew skew = Skew.quiet(cluster, onePerJournal());
         last.slowDisk(ofMillis(60));
 
         cluster.runUntil(() -> last.journalsLed() == 0, ofSeconds(70));
@@ -129,7 +113,7 @@ class BalanceTest {
         cluster.healAndSettle();
         long version = cluster.metadataVersion();
 
-        new Skew(cluster, onePerJournal());
+        Skew.quiet(cluster, onePerJournal());
         cluster.nodes().forEach(node -> node.slowDisk(ofMillis(60)));
         cluster.runFor(ofSeconds(50));
 

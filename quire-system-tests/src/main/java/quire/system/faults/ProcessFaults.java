@@ -56,15 +56,16 @@ final class ProcessFaults {
 
     /**
      * The node runs a third of the time, in slices too short to look like a failure, as on an overbooked host. The
-     * controller that relieves it is killed as soon as it begins to swap the node's replicas.
+     * controller that relieves it is killed as soon as it begins to hand the node's journals over.
      */
     static void straggle(Strike strike) {
-        String swap = "Node " + strike.victim.id() + " swaps its replica";
-        long swapsBefore = timesLogged(strike, swap);
+        String handover = "since node " + strike.victim.id() + " is slow";
+        long handoversBefore = timesLogged(strike, handover);
         Reliefs before = reliefs(strike);
         long deadline = System.nanoTime() + STRAGGLING_LIMIT.toNanos();
         while (System.nanoTime() < deadline
-                && (timesLogged(strike, swap) == swapsBefore || !reliefs(strike).include(strike.victim.id()))) {
+                && (timesLogged(strike, handover) == handoversBefore
+                        || !reliefs(strike).include(strike.victim.id()))) {
             for (int slice = 0; slice < 3; slice++) {
                 pause(strike, () -> strike.sleepBetween(100, 140));
                 strike.sleepBetween(40, 60);

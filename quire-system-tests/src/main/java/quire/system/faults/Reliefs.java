@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 
 /** The nodes that have less than a full share, by the controllers' latest word on each. */
 record Reliefs(Set<Integer> nodes) {
-    private static final Pattern SHARE = Pattern.compile("Node (\\d+) .*Its share is now (\\d+)% of leadership");
+    private static final Pattern SHARE = Pattern.compile("Node (\\d+) .*Its share is now (\\d+)% of hot partitions");
 
     /** @param logLines of all the nodes, each beginning with its time */
     static Reliefs in(Stream<String> logLines) {

@@ -9,7 +9,7 @@ class ReliefsTest {
     private static final Reliefs NONE = Reliefs.in(Stream.of());
 
     private static String share(int second, int node, int percent) {
-        return "2027-01-04 12:00:%02d.000 INFO  Node %d keeps acknowledging late. Its share is now %d%% of leadership"
+        return "2027-01-04 12:00:%02d.000 INFO  Node %d keeps acknowledging late. Its share is now %d%% of hot partitions"
                 .formatted(second, node, percent);
     }
 

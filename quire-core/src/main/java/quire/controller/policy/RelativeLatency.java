@@ -1,4 +1,4 @@
-package quire.controller.balance;
+package quire.controller.policy;
 
 /** Whether one node's delay has for some time been well above that of its peers. */
 final class RelativeLatency {

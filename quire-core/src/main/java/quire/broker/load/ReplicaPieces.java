@@ -1,0 +1,30 @@
+package quire.broker.load;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quire.broker.replica.LocalJournal;
+import quire.model.Catalog;
+import quire.model.Piece;
+import quire.model.Route;
+import quire.partition.Partition;
+
+/** The open pieces in the committed state of this node's replica. */
+public record ReplicaPieces(LocalJournal journal, Catalog catalog) implements JournalLoadMeter.OpenPieces {
+    @Override
+    public @Nullable Piece get(long pieceId) {
+        return journal.replica().state().partition(pieceId) instanceof Partition partition
+                        && !partition.piece().sealed()
+                ? partition.piece()
+                : null;
+    }
+
+    @Override
+    public long retainedBytes() {
+        return journal.replica().retainedBytes();
+    }
+
+    @Override
+    public List<Long> ids() {
+        return catalog.routesInto(journal.id()).stream().map(Route::pieceId).toList();
+    }
+}

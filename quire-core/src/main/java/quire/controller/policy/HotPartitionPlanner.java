@@ -1,0 +1,158 @@
+package quire.controller.policy;
+
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import quire.controller.policy.LoadReports.Located;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+import quire.model.Piece;
+import quire.model.Topology;
+
+/** Chooses hot journals: for partitions that must leave where they are, and for those whose leaving relieves a node. */
+final class HotPartitionPlanner {
+    /** In shares, as are the next. */
+    private static final double TOLERATED = 1.08;
+
+    /** A node that leads less than this may take from any that has more than its share. */
+    private static final double IDLE = 0.75;
+
+    /** For which a move must have been worth making. One that is worth it many times over needn't wait as long. */
+    private static final int PATIENCE_SECONDS = 8;
+
+    private static final int MOST_URGENCY = 4;
+
+    /** By how much a move must lower the partition's {@linkplain NodeLoads#burden burden}. */
+    private static final double LEAST_RELIEF = 0.16;
+
+    /** A partition with this many pieces needs twice the reason to move. */
+    private static final double RELUCTANT_PIECES = 8;
+
+    /** The rest of a partition's pieces are kept for moves that it can't do without. */
+    private static final int MOST_PIECES_TO_BALANCE = 28;
+
+    private static final int MOST_MOVES_PER_SECOND = 64;
+
+    record Choice(Located partition, int to) {}
+
+    private Long2IntOpenHashMap secondsWorthMoving = new Long2IntOpenHashMap();
+
+    /**
+     * Places the partitions that must leave, the hottest first, and records that in {@code loads}.
+     *
+     * @param trouble of a journal, from 0 for none. A partition leaves for one that has less.
+     */
+    static List<Choice> evacuate(
+            List<Located> hot,
+            List<JournalRow> targets,
+            NodeLoads loads,
+            Topology topology,
+            ToIntFunction<JournalRow> trouble) {
+        if (targets.isEmpty()) {
+            return List.of();
+        }
+        int least = trouble.applyAsInt(targets.getFirst());
+        List<Located> leaving = hot.stream()
+                .filter(one -> !one.arriving() && one.partition().pieces() < Piece.MAX_PIECES)
+                .filter(one -> topology.journal(one.journal()).kind() == JournalKind.QUIET
+                        || trouble.applyAsInt(topology.journal(one.journal())) > least)
+                .sorted(Comparator.comparingLong(Located::cost).reversed())
+                .toList();
+        leaving.forEach(one -> loads.add(one.journal(), -one.cost()));
+        List<Choice> choices = new ArrayList<>();
+        for (Located one : leaving) {
+            int to = coolest(targets, loads).id();
+            loads.add(to, one.cost());
+            choices.add(new Choice(one, to));
+        }
+        return choices;
+    }
+
+    /**
+     * Called once a second.
+     *
+     * @param mayRelieve the journals whose loads can be believed just now
+     */
+    List<Choice> rebalance(
+            List<Located> hot,
+            List<JournalRow> targets,
+            NodeLoads loads,
+            Topology topology,
+            Predicate<JournalRow> mayRelieve) {
+        Long2IntOpenHashMap before = secondsWorthMoving;
+        secondsWorthMoving = new Long2IntOpenHashMap();
+        if (targets.isEmpty()) {
+            return List.of();
+        }
+        JournalRow coolest = coolest(targets, loads);
+        List<Located> movable = new ArrayList<>();
+        for (Located one : hot) {
+            JournalRow from = topology.journal(one.journal());
+            double worth = mayMove(one, from) && mayRelieve.test(from) ? worth(one, from, coolest, loads) : 0;
+            if (worth > 1) {
+                int seconds = before.get(one.partition().partitionId()) + (int) Math.min(worth, MOST_URGENCY);
+                secondsWorthMoving.put(one.partition().partitionId(), seconds);
+                if (seconds >= PATIENCE_SECONDS) {
+                    movable.add(one);
+                }
+            }
+        }
+        List<Choice> choices = new ArrayList<>();
+        while (choices.size() < MOST_MOVES_PER_SECOND
+                && best(movable, coolest(targets, loads), loads, topology) instanceof Choice choice) {
+            movable.remove(choice.partition());
+            loads.add(choice.partition().journal(), -choice.partition().cost());
+            loads.add(choice.to(), choice.partition().cost());
+            choices.add(choice);
+        }
+        return choices;
+    }
+
+    private static boolean mayMove(Located one, JournalRow from) {
+        return from.kind() == JournalKind.HOT && one.rested() && one.partition().pieces() < MOST_PIECES_TO_BALANCE;
+    }
+
+    private static @Nullable Choice best(List<Located> movable, JournalRow to, NodeLoads loads, Topology topology) {
+        Choice best = null;
+        double bestGain = 0;
+        for (Located one : movable) {
+            double worth = worth(one, topology.journal(one.journal()), to, loads);
+            if (worth > 1 && worth * one.cost() > bestGain) {
+                best = new Choice(one, to.id());
+                bestGain = worth * one.cost();
+            }
+        }
+        return best;
+    }
+
+    /** The relief that a move would bring, as a multiple of the least that would justify it. */
+    private static double worth(Located one, JournalRow from, JournalRow to, NodeLoads loads) {
+        double peak = loads.peak(from);
+        if (peak <= (loads.led(to.preferredLeader()) < IDLE ? 1 : TOLERATED)) {
+            return 0;
+        }
+        loads.add(from.id(), -one.cost());
+        double relief = loads.burden(from) - loads.burden(to);
+        loads.add(from.id(), one.cost());
+        // Errors of measurement grow with the partitions, and would otherwise pass a large one round.
+        double doubt = Math.min(1, loads.shareOf(one.cost())) / 2;
+        return relief / (LEAST_RELIEF * (1 + one.partition().pieces() / RELUCTANT_PIECES) + doubt);
+    }
+
+    private static JournalRow coolest(List<JournalRow> targets, NodeLoads loads) {
+        JournalRow coolest = targets.getFirst();
+        double least = Double.MAX_VALUE;
+        for (JournalRow row : targets) {
+            double rank = loads.rank(row);
+            if (rank < least) {
+                coolest = row;
+                least = rank;
+            }
+        }
+        return coolest;
+    }
+}

@@ -1,0 +1,262 @@
+package quire.controller.policy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.commit.PendingCommit;
+import quire.controller.membership.FailureDetector;
+import quire.controller.move.PartitionMover;
+import quire.controller.placement.BalancingPolicy;
+import quire.controller.policy.HotPartitionPlanner.Choice;
+import quire.controller.policy.LoadReports.Located;
+import quire.model.ClusterState;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+import quire.model.Move;
+import quire.model.NodeInfo;
+import quire.model.Route;
+import quire.model.Ticks;
+import quire.model.Topology;
+import quire.protocol.NodeReport;
+
+/**
+ * Evens out load by moving partitions. One that turns hot goes to a hot journal, moves again only if that clearly relieves a
+ * node, and goes home when it has cooled. Quiet journals change leader only for a slow node, or to even out their numbers.
+ */
+public final class MovePolicy implements BalancingPolicy {
+    private static final Logger LOG = LoggerFactory.getLogger(MovePolicy.class);
+
+    /** What an idle journal weighs. It has partitions and consumers, and may be the next to get busy. */
+    private static final double IDLE_WEIGHT = 0.15;
+
+    /** Below this cost a second for the average journal, a few small writes, weights would be mostly chance. */
+    private static final double LULL_COST = 10_000;
+
+    /** Every node answers a ping within this time. */
+    private static final int PING_GAP_TICKS = 3;
+
+    private static final int KEPT_TICKS = 600 * Ticks.PER_SECOND;
+
+    private final ClusterState state;
+    private final FailureDetector detector;
+    private final PartitionMover mover;
+    private final LoadReports reports;
+    private final HotPartitionPlanner planner = new HotPartitionPlanner();
+    private final SlowNodeDetector slowNodes;
+    private final TenantRehomer rehomer;
+
+    /** Partitions of a node's share or more, each of which has been taken off a slow node. */
+    private final Set<Long> oversized = new HashSet<>();
+
+    private final Map<Long, Long> keptUntil = new HashMap<>();
+    private double meanJournalCost;
+    private long handoffsAwaitedTick;
+    private long tick;
+
+    public MovePolicy(ClusterState state, FailureDetector detector, PartitionMover mover) {
+        this.state = state;
+        this.detector = detector;
+        this.mover = mover;
+        this.slowNodes = new SlowNodeDetector(detector);
+        this.reports = new LoadReports(state.catalog());
+        this.rehomer = new TenantRehomer(state.catalog());
+    }
+
+    @Override
+    public void report(int node, NodeReport report) {
+        reports.report(node, report.loads(), state.topology());
+        slowNodes.report(node, report);
+        if (report.awaitsHandoffs()) {
+            handoffsAwaitedTick = tick;
+        }
+    }
+
+    /** An operator has moved these, and wouldn't want them back in a minute. Load may still move them. */
+    public void keepFromHome(List<Move> moves) {
+        moves.forEach(move -> keptUntil.put(move.partitionId(), tick + KEPT_TICKS));
+    }
+
+    /** Does what shouldn't wait for the next second. */
+    public void tick() {
+        reports.tick();
+        if (++tick <= PING_GAP_TICKS) {
+            return;
+        }
+        Topology topology = state.topology();
+        if (reports.hasHotPartitionInQuietJournal(topology)) {
+            evacuate(hotTargets(topology), topology);
+        }
+        if (tick % (Ticks.PER_SECOND / TenantRehomer.STEPS_PER_SECOND) == 0) {
+            rehome(topology);
+        }
+    }
+
+    @Override
+    public void measure(Topology topology) {
+        meanJournalCost = topology.journals().stream()
+                .mapToLong(row -> reports.totalCost(row.id()))
+                .average()
+                .orElse(0);
+        List<Located> hot = reports.hotPartitions();
+        NodeLoads loads = loads(hot, topology);
+        hot = hot.stream()
+                .filter(one -> oversized.contains(one.partition().partitionId()) && isOversized(one, loads))
+                .toList();
+        oversized.retainAll(
+                hot.stream().map(one -> one.partition().partitionId()).collect(Collectors.toSet()));
+        Set<Integer> swamped = hot.stream()
+                .flatMap(one -> topology.journal(one.journal()).replicas().stream())
+                .collect(Collectors.toSet());
+        slowNodes.review(topology, loads::carriedBy, swamped::contains);
+    }
+
+    @Override
+    public void rebalance(PendingCommit pending, boolean calm) {
+        Topology topology = pending.topology();
+        choosePreferredLeaders(pending, calm);
+        List<JournalRow> targets = hotTargets(topology);
+        evacuate(targets, topology);
+        List<Located> hot = reports.hotPartitions();
+        NodeLoads loads = loads(hot, topology);
+        List<Choice> choices =
+                planner.rebalance(hot, targets, loads, topology, row -> calm || slowNodes.relief(row) > 0);
+        request(choices, loads, topology, "to relieve a node");
+        sendHome(topology);
+    }
+
+    private void sendHome(Topology topology) {
+        keptUntil.values().removeIf(until -> until <= tick);
+        List<Move> homeward = new ArrayList<>();
+        for (Route route : reports.cooledPartitions()) {
+            if (!keptUntil.containsKey(route.partitionId())
+                    && mover.canReceive(topology.journal(route.home()), topology)) {
+                homeward.add(Move.of(route, route.home()));
+            }
+        }
+        mover.request(homeward);
+    }
+
+    private void choosePreferredLeaders(PendingCommit pending, boolean calm) {
+        boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotLead(node.id()));
+        for (JournalKind kind : JournalKind.values()) {
+            var leaders = new PreferredLeaderBalancer(
+                    pending,
+                    kind,
+                    id -> pending.topology().node(id) instanceof NodeInfo node
+                            && detector.isTrusted(node)
+                            && !mustNotLead(id));
+            leaders.takeAllFrom(this::mustNotLead);
+            // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
+            if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
+                leaders.evenOut();
+            }
+        }
+    }
+
+    private boolean isAway(NodeInfo node) {
+        return !node.takesWork() && node.duty() != NodeInfo.Duty.DECOMMISSION && !detector.isGoneForGood(node);
+    }
+
+    private boolean mustNotLead(int node) {
+        return slowNodes.relief(node) >= SlowNodeDetector.NO_LEADERSHIP;
+    }
+
+    private void evacuate(List<JournalRow> targets, Topology topology) {
+        List<Located> hot = reports.hotPartitions();
+        NodeLoads loads = loads(hot, topology);
+        List<Choice> choices =
+                HotPartitionPlanner.evacuate(hot, targets, loads, topology, row -> trouble(row, topology));
+        request(choices, loads, topology, "since it shouldn't stay there");
+    }
+
+    /** The hot journals that can receive, and have the least trouble of those that can. */
+    private List<JournalRow> hotTargets(Topology topology) {
+        List<JournalRow> fit = topology.journals().stream()
+                .filter(row -> row.kind() == JournalKind.HOT && mover.canReceive(row, topology))
+                .toList();
+        int least = fit.stream().mapToInt(row -> trouble(row, topology)).min().orElse(0);
+        return fit.stream().filter(row -> trouble(row, topology) == least).toList();
+    }
+
+    /** A node that is merely down is no trouble: if partitions left its journals, every restart would add pieces. */
+    private int trouble(JournalRow row, Topology topology) {
+        for (int id : row.replicas()) {
+            if (!(topology.node(id) instanceof NodeInfo node) || detector.isGoneForGood(node)) {
+                return 2;
+            }
+        }
+        return slowNodes.relief(row) >= SlowNodeDetector.NO_LEADERSHIP ? 1 : 0;
+    }
+
+    private void rehome(Topology topology) {
+        List<JournalRow> quiet = topology.journals().stream()
+                .filter(row -> row.kind() == JournalKind.QUIET)
+                .toList();
+        // In a small cluster, the journals without the slow node are too few to take everybody.
+        boolean mayAbandon = 2 * quiet.stream().filter(this::hasHopelessNode).count() <= quiet.size();
+        HomeCounts homes = new HomeCounts(
+                topology,
+                state.catalog()::partitionsWithHome,
+                row -> mayAbandon && hasHopelessNode(row),
+                row -> mover.canReceive(row, topology) && slowNodes.relief(row) < SlowNodeDetector.NO_LEADERSHIP);
+        mover.request(rehomer.step(homes, quiet.size(), tick - handoffsAwaitedTick > PING_GAP_TICKS));
+    }
+
+    private boolean hasHopelessNode(JournalRow row) {
+        return slowNodes.relief(row) >= SlowNodeDetector.NO_PARTITIONS;
+    }
+
+    private void request(List<Choice> choices, NodeLoads loads, Topology topology, String reason) {
+        List<Move> moves = new ArrayList<>();
+        for (Choice choice : choices) {
+            NodeReport.HotPartition partition = choice.partition().partition();
+            JournalRow from = topology.journal(choice.partition().journal());
+            if (from.kind() == JournalKind.HOT
+                    && slowNodes.relief(from) > 0
+                    && isOversized(choice.partition(), loads)) {
+                oversized.add(partition.partitionId());
+            }
+            reports.requested(partition, choice.to());
+            moves.add(new Move(partition.partitionId(), partition.piece(), choice.to()));
+        }
+        if (!moves.isEmpty()) {
+            LOG.info("Moving {} partitions to hot journals, {}", moves.size(), reason);
+        }
+        mover.request(moves);
+    }
+
+    private static boolean isOversized(Located partition, NodeLoads loads) {
+        return loads.shareOf(partition.cost()) >= 1;
+    }
+
+    private NodeLoads loads(List<Located> hot, Topology topology) {
+        return new NodeLoads(topology, reports::otherCost, hot, slowNodes::handicap);
+    }
+
+    @Override
+    public double weightOf(JournalRow journal) {
+        return meanJournalCost < LULL_COST
+                ? 1
+                : IDLE_WEIGHT + (1 - IDLE_WEIGHT) * reports.totalCost(journal.id()) / meanJournalCost;
+    }
+
+    @Override
+    public double ifLeading(JournalRow journal, int node, Topology topology) {
+        double led = topology.journals().stream()
+                .filter(row -> row.leader() == node)
+                .mapToDouble(this::weightOf)
+                .sum();
+        return mustNotLead(node) ? Double.MAX_VALUE : (led + weightOf(journal)) / (1 - slowNodes.handicap(node));
+    }
+
+    @Override
+    public int relief(int node) {
+        return slowNodes.relief(node);
+    }
+}

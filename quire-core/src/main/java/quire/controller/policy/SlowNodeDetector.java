@@ -1,0 +1,253 @@
+package quire.controller.policy;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.membership.FailureDetector;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.Topology;
+import quire.protocol.ControlMessage.Ping;
+import quire.protocol.NodeReport;
+import quire.protocol.NodeReport.Commits;
+import quire.protocol.NodeReport.Delay;
+
+/**
+ * Finds the nodes that make commits slow, whether for want of CPU, disk or network.
+ *
+ * <p>As a follower, a node is judged against the other follower of the same entries. A slow leader, a heavy journal or
+ * a cluster that is saturated throughout delays both alike, and so shows nothing. Late commits as a leader, and falling out
+ * of in-sync sets, have other possible causes, and earn only the first step.
+ *
+ * <p>Relief comes in steps while it stays late. Those that disturb quiet tenants are only for a node that carries no more
+ * than its share, so nobody's traffic brings them about. Relief is taken back far more slowly, since a node that has been
+ * relieved always looks well.
+ */
+final class SlowNodeDetector {
+    private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+    /** The steps, whose numbers travel in pings. At the first a node gets fewer hot partitions. */
+    static final int LESS_LOAD = 1;
+
+    /** It leads no journal, and hot partitions leave those that it follows. */
+    static final int NO_LEADERSHIP = 2;
+
+    /** Quiet partitions leave them too. */
+    static final int NO_PARTITIONS = 3;
+
+    /** In shares. A node that carries more may be late because of that alone. */
+    private static final double FAIR_LOAD = 1.25;
+
+    /** One that carries less has nothing to gain from the first step. */
+    private static final double LITTLE_LOAD = 0.25;
+
+    /** The last step costs thousands of partitions a piece each, so it takes this many more spells of lateness. */
+    private static final int SPELLS_BEFORE_LAST_STEP = 4;
+
+    /** The rest must carry what is shed, so only this part of the nodes is relieved at once. */
+    private static final double MOST_RELIEVED = 1 / 3.0;
+
+    /** Less, so that there is room left for nodes that are slow themselves. */
+    private static final double MOST_RELIEVED_ON_SUSPICION = 0.2;
+
+    /** If the median node's writes wait this long, none has room to take more. */
+    private static final double SATURATED_MICROS = 150_000;
+
+    private static final int LEAST_SAMPLES = 3;
+
+    /** A process that has just started is slow, and has catching up to do. */
+    private static final int WARM_UP_SECONDS = 45;
+
+    private static final int FIRST_RECOVERY_SECONDS = 600;
+    private static final int LONGEST_RECOVERY_SECONDS = 6 * 3600;
+
+    private static final class Verdict {
+        final int node;
+        final RelativeLatency asFollower = new RelativeLatency();
+        final RelativeLatency asLeader = new RelativeLatency();
+        int step;
+        int lateSpells;
+        int onTimeSeconds;
+        int recoverySeconds = FIRST_RECOVERY_SECONDS;
+        boolean lastStepWasBack;
+        boolean hasCaughtUp;
+        int secondsBehind;
+
+        Verdict(int node, int step) {
+            this.node = node;
+            this.step = step;
+        }
+    }
+
+    /** @param withPassingWork the nodes that lead for an absent one, or are copying a journal */
+    private record Circumstances(Set<Integer> withPassingWork, Set<Integer> withLateFollower, Set<Integer> behind) {}
+
+    private final FailureDetector detector;
+    private final Map<Integer, Verdict> verdicts = new TreeMap<>();
+    private final Map<Integer, Delay> delays = new HashMap<>();
+    private final Map<Integer, Commits> commits = new HashMap<>();
+
+    SlowNodeDetector(FailureDetector detector) {
+        this.detector = detector;
+    }
+
+    void report(int node, NodeReport report) {
+        verdicts.computeIfAbsent(node, _ -> new Verdict(node, Math.clamp(report.relief(), 0, NO_PARTITIONS)));
+        report.delays().forEach(delay -> delays.merge(delay.node(), delay, Delay::plus));
+        commits.merge(node, report.commits(), Commits::plus);
+    }
+
+    /**
+     * Called once a second.
+     *
+     * @param shares of the load that each node carries
+     * @param swamped the nodes of a partition that has been too much for others too. Relief would only pass it round.
+     */
+    void review(Topology topology, IntToDoubleFunction shares, IntPredicate swamped) {
+        verdicts.keySet().retainAll(topology.nodes().keySet());
+        delays.values().removeIf(delay -> delay.entries() < LEAST_SAMPLES);
+        commits.values().removeIf(some -> some.batches() < LEAST_SAMPLES);
+        double[] means = commits.values().stream()
+                .mapToDouble(Commits::meanMicros)
+                .sorted()
+                .toArray();
+        Circumstances now = circumstances(topology);
+        for (Verdict verdict : verdicts.values()) {
+            if (!topology.takesWork(verdict.node)
+                    || detector.startedWithin(verdict.node, WARM_UP_SECONDS)
+                    || now.withPassingWork().contains(verdict.node)
+                    || (swamped.test(verdict.node) && shares.applyAsDouble(verdict.node) > FAIR_LOAD)) {
+                verdict.asFollower.forget();
+                verdict.asLeader.forget();
+                verdict.hasCaughtUp = false;
+                verdict.secondsBehind = 0;
+                continue;
+            }
+            judgeAsFollower(verdict, shares.applyAsDouble(verdict.node));
+            judgeAsMember(verdict, now.behind().contains(verdict.node));
+            if (commits.get(verdict.node) instanceof Commits own
+                    && !now.withLateFollower().contains(verdict.node)) {
+                judgeAsLeader(verdict, own.meanMicros(), means[means.length / 2]);
+            }
+        }
+        delays.clear();
+        commits.clear();
+    }
+
+    private Circumstances circumstances(Topology topology) {
+        var now = new Circumstances(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        for (JournalRow row : topology.journals()) {
+            if (row.leader() != row.preferredLeader()) {
+                now.withPassingWork().add(row.leader());
+            }
+            if (row.isMoving()) {
+                now.withPassingWork().add(row.newcomer());
+            }
+            for (int node : row.replicas()) {
+                if (node != row.leader() && verdicts.get(node) instanceof Verdict other && other.asFollower.isLate()) {
+                    now.withLateFollower().add(row.leader());
+                }
+                if (row.hasLeader()
+                        && !row.isMoving()
+                        && !(row.memberOn(node) instanceof Member member && topology.isRunning(member))) {
+                    now.behind().add(node);
+                }
+            }
+        }
+        return now;
+    }
+
+    private void judgeAsFollower(Verdict verdict, double shares) {
+        Delay delay = delays.get(verdict.node);
+        if (delay != null
+                && verdict.asFollower.observe(
+                        (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries())) {
+            boolean mayBeLoad = shares > (verdict.step == 0 ? LITTLE_LOAD : FAIR_LOAD);
+            int next = mayBeLoad ? LESS_LOAD : NO_LEADERSHIP;
+            if (!mayBeLoad && verdict.step == NO_LEADERSHIP && ++verdict.lateSpells == SPELLS_BEFORE_LAST_STEP) {
+                next = NO_PARTITIONS;
+            }
+            relieve(verdict, next, MOST_RELIEVED, "keeps acknowledging late as a follower, " + verdict.asFollower);
+        }
+        // With all its partitions gone a node isn't measured at all, so no news must count as good news.
+        if (delay != null && verdict.asFollower.isLate()) {
+            verdict.onTimeSeconds = 0;
+        } else if (verdict.step > 0
+                && (delay == null || verdict.asFollower.isOnTime())
+                && ++verdict.onTimeSeconds >= verdict.recoverySeconds) {
+            verdict.asFollower.forget();
+            step(verdict, verdict.step - 1, "has kept up for " + verdict.recoverySeconds + " s");
+        }
+    }
+
+    /** Delays are measured only within in-sync sets. A node that has yet to catch up after an absence isn't judged. */
+    private void judgeAsMember(Verdict verdict, boolean isBehind) {
+        verdict.hasCaughtUp |= !isBehind;
+        verdict.secondsBehind = Math.max(0, verdict.secondsBehind + (isBehind && verdict.hasCaughtUp ? 1 : -1));
+        if (verdict.secondsBehind == RelativeLatency.LASTING_SECONDS) {
+            verdict.secondsBehind = 0;
+            relieve(verdict, LESS_LOAD, MOST_RELIEVED_ON_SUSPICION, "keeps falling out of in-sync sets");
+        }
+    }
+
+    private void judgeAsLeader(Verdict verdict, double micros, double medianMicros) {
+        if (medianMicros > SATURATED_MICROS) {
+            verdict.asLeader.forget();
+        } else if (verdict.asLeader.observe(micros, medianMicros)) {
+            String reason = "keeps committing late as a leader, " + verdict.asLeader;
+            relieve(verdict, LESS_LOAD, MOST_RELIEVED_ON_SUSPICION, reason);
+        }
+    }
+
+    private void relieve(Verdict verdict, int step, double mostRelieved, String reason) {
+        verdict.onTimeSeconds = 0;
+        long relieved =
+                verdicts.values().stream().filter(other -> other.step > 0).count();
+        if (step > verdict.step
+                && (verdict.step > 0 || relieved < Math.max(1, (int) (mostRelieved * verdicts.size())))) {
+            step(verdict, step, reason);
+        }
+    }
+
+    private static void step(Verdict verdict, int step, String reason) {
+        if (step > verdict.step && verdict.lastStepWasBack) {
+            verdict.recoverySeconds = Math.min(4 * verdict.recoverySeconds, LONGEST_RECOVERY_SECONDS);
+        }
+        verdict.lastStepWasBack = step < verdict.step;
+        verdict.step = step;
+        verdict.lateSpells = 0;
+        verdict.onTimeSeconds = 0;
+        LOG.info(
+                "Node {} {}. Its share is now {}% of hot partitions, {}% of leadership and {}% of quiet partitions",
+                verdict.node,
+                reason,
+                step >= NO_LEADERSHIP ? 0 : step == LESS_LOAD ? 40 : 100,
+                step >= NO_LEADERSHIP ? 0 : 100,
+                step >= NO_PARTITIONS ? 0 : 100);
+    }
+
+    /** The node's step, which it remembers for the next controller. */
+    int relief(int node) {
+        return verdicts.get(node) instanceof Verdict verdict ? verdict.step : Ping.RELIEF_UNKNOWN;
+    }
+
+    /** The highest step of any of the journal's nodes. */
+    int relief(JournalRow row) {
+        int highest = 0;
+        for (int node : row.replicas()) {
+            highest = Math.max(highest, relief(node));
+        }
+        return highest;
+    }
+
+    /** The shares of hot partitions that the node is to be spared. */
+    double handicap(int node) {
+        return relief(node) >= LESS_LOAD ? 0.6 : 0;
+    }
+}

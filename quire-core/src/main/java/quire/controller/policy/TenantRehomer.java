@@ -1,0 +1,125 @@
+package quire.controller.policy;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.Catalog;
+import quire.model.Move;
+import quire.model.Route;
+
+/**
+ * Gives quiet tenants new homes, after the cluster has grown or when their journals have a node that stays slow. It works in
+ * rounds of one pass over the catalog, and between rounds it looks only at counts for each journal.
+ */
+final class TenantRehomer {
+    private static final Logger LOG = LoggerFactory.getLogger(TenantRehomer.class);
+    static final int STEPS_PER_SECOND = 2;
+    static final int BATCH = 500;
+    private static final int SCANNED_PER_STEP = 5000;
+    private static final int LEAST_GROUP_LIMIT = 64;
+
+    /** Nodes seldom join at the same moment, and a tenant should move only once. */
+    private static final int SETTLING_STEPS = 20 * STEPS_PER_SECOND;
+
+    private static final int RETRY_STEPS = 2 * STEPS_PER_SECOND;
+    private static final int GIVE_UP_STEPS = 5 * RETRY_STEPS;
+
+    /** Unless it has seen the cluster grow, only this much {@linkplain HomeCounts#grossImbalance imbalance} counts. */
+    private static final int LEAST_IMBALANCE = 100;
+
+    /** How things stood when a round could do no more. Another would be futile unless they have clearly changed. */
+    private record Outcome(int targets, double imbalance, int stranded) {}
+
+    private final Catalog catalog;
+    private final List<Move> batch = new ArrayList<>();
+    private int batchSteps;
+    private int journals = -1;
+    private boolean hasGrown;
+    private int stepsInNeed;
+    private @Nullable TenantScan scan;
+    private int moved;
+    private @Nullable Outcome futile;
+
+    TenantRehomer(Catalog catalog) {
+        this.catalog = catalog;
+    }
+
+    /**
+     * Returns the moves to ask for. There is one batch at a time in the whole cluster.
+     *
+     * @param journalCount how many journals there are now
+     * @param isSettled whether the last batch's partitions have all been continued, as far as is known
+     */
+    List<Move> step(HomeCounts homes, int journalCount, boolean isSettled) {
+        if (journalCount != journals) {
+            hasGrown = journals > 0 && catalog.partitionCount() > 0;
+            journals = journalCount;
+            stepsInNeed = 0;
+            scan = null;
+            futile = null;
+        }
+        batch.removeIf(
+                move -> !(catalog.routeOf(move.partitionId()) instanceof Route route && route.piece() == move.piece()));
+        if (++batchSteps < GIVE_UP_STEPS && !(batch.isEmpty() && isSettled)) {
+            return batchSteps % RETRY_STEPS == 0 ? List.copyOf(batch) : List.of();
+        }
+        batch.clear();
+        if (scan == null) {
+            stepsInNeed = isInNeed(homes) ? stepsInNeed + 1 : 0;
+            if (stepsInNeed >= SETTLING_STEPS) {
+                begin(homes);
+            }
+        }
+        if (scan != null) {
+            advance(scan, homes);
+        }
+        return List.copyOf(batch);
+    }
+
+    private boolean isInNeed(HomeCounts homes) {
+        if (!homes.isUneven()) {
+            // New journals can't receive at once.
+            hasGrown &= homes.isAnyUnfit();
+            return false;
+        }
+        if (futile != null
+                && homes.targetCount() <= futile.targets()
+                && homes.grossImbalance() < 2 * futile.imbalance() + LEAST_IMBALANCE
+                && homes.stranded() < 2 * futile.stranded() + 1) {
+            return false;
+        }
+        return hasGrown || homes.grossImbalance() >= LEAST_IMBALANCE || homes.stranded() > 0;
+    }
+
+    private void begin(HomeCounts homes) {
+        LOG.info("Looking for quiet tenants that should have new homes");
+        scan = new TenantScan(catalog, Math.clamp((int) homes.meanPerJournal() / 2, LEAST_GROUP_LIMIT, BATCH / 2));
+        moved = 0;
+    }
+
+    private void advance(TenantScan tenants, HomeCounts homes) {
+        if (tenants.isOver() || !homes.isUneven()) {
+            LOG.info("Asked for {} quiet partitions to be given new homes", moved);
+            boolean isDone = moved == 0 || !homes.isUneven();
+            futile = isDone ? new Outcome(homes.targetCount(), homes.grossImbalance(), homes.stranded()) : null;
+            hasGrown &= !isDone || homes.isAnyUnfit();
+            stepsInNeed = 0;
+            scan = null;
+            return;
+        }
+        tenants.allow(SCANNED_PER_STEP);
+        while (batch.size() < BATCH && tenants.next() instanceof List<Route> group) {
+            // One that is away in a hot journal would come back to an empty home.
+            if (group.stream().allMatch(route -> route.journal() == route.home())) {
+                homes.rehome(group.getFirst().home(), group.size())
+                        .ifPresent(to -> group.forEach(route -> batch.add(Move.of(route, to))));
+            }
+        }
+        moved += batch.size();
+        if (!batch.isEmpty()) {
+            batchSteps = 0;
+        }
+    }
+}

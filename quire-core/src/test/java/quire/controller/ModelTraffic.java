@@ -1,0 +1,250 @@
+package quire.controller;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quire.broker.load.JournalLoadMeter;
+import quire.model.ClusterState;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Piece;
+import quire.model.PieceIds;
+import quire.model.Route;
+import quire.model.SealedPiece;
+import quire.model.Ticks;
+import quire.protocol.NodeReport;
+import quire.protocol.NodeReport.Commits;
+import quire.protocol.NodeReport.Delay;
+import quire.protocol.NodeReport.Load;
+
+/** The writes of a {@link ModelCluster}, the delays that they cause, and what real meters make of them. */
+final class ModelTraffic {
+    private static final double NOISE = 0.3;
+
+    /** What each hot partition's writes cost a second. */
+    final Map<Long, Double> rates = new LinkedHashMap<>();
+
+    /** Of the nodes that are slower than the rest. */
+    final Map<Integer, Double> speeds = new HashMap<>();
+
+    /** Nodes whose commits are slow while they lead anything but the hottest partition. */
+    final Set<Integer> crowded = new HashSet<>();
+
+    /** With more, a node that has a speed of its own falls out of its hot journals' in-sync sets. */
+    double heldAtMost = Double.MAX_VALUE;
+
+    /** How busy an average node is. */
+    double utilisation = 0.2;
+
+    private record Leader(int epoch, JournalLoadMeter meter) {}
+
+    private final ClusterState state;
+    private final Random random;
+    private final Map<Integer, Leader> leaders = new HashMap<>();
+    private final Map<Long, Piece> pieces = new HashMap<>();
+    private double[] led = new double[0];
+    private double[] held = new double[0];
+
+    ModelTraffic(ClusterState state, Random random) {
+        this.state = state;
+        this.random = random;
+    }
+
+    /** Replaces the hot set. Its ranks are dealt at random. */
+    void heat(List<Long> partitions, double zipf, double total) {
+        List<Long> ranked = new ArrayList<>(partitions);
+        Collections.shuffle(ranked, random);
+        double sum = IntStream.rangeClosed(1, ranked.size())
+                .mapToDouble(rank -> Math.pow(rank, -zipf))
+                .sum();
+        rates.clear();
+        ranked.forEach(partition -> rates.put(partition, total * Math.pow(rates.size() + 1, -zipf) / sum));
+    }
+
+    long hottest() {
+        return Collections.max(rates.entrySet(), Map.Entry.comparingByValue()).getKey();
+    }
+
+    void onCommit(List<Route> routes) {
+        for (JournalRow row : state.topology().journals()) {
+            if (!(leaders.get(row.id()) instanceof Leader leader && leader.epoch() == row.epoch())) {
+                leaders.put(row.id(), new Leader(row.epoch(), newMeter(row.id())));
+            }
+        }
+        for (Route route : routes) {
+            List<SealedPiece> history =
+                    new ArrayList<>(pieceOf(route.partitionId()).history());
+            history.add(new SealedPiece(route.piece() - 1, route.from(), 0, 1, 1, 0, 0, 0, 0));
+            pieces.put(route.partitionId(), new Piece(route.piece(), 0, false, history));
+            meter(route.journal()).arrived(route.pieceId());
+        }
+    }
+
+    private JournalLoadMeter newMeter(int journal) {
+        var open = new JournalLoadMeter.OpenPieces() {
+            @Override
+            public @Nullable Piece get(long pieceId) {
+                Route route = routeOf(PieceIds.partitionOf(pieceId));
+                return route.pieceId() == pieceId && route.journal() == journal ? pieceOf(route.partitionId()) : null;
+            }
+
+            @Override
+            public long retainedBytes() {
+                return 0;
+            }
+
+            @Override
+            public List<Long> ids() {
+                return state.catalog().routesInto(journal).stream()
+                        .map(Route::pieceId)
+                        .toList();
+            }
+        };
+        return new JournalLoadMeter(
+                journal, open, id -> state.topology().journal(id).kind() == JournalKind.HOT);
+    }
+
+    void tick() {
+        led = new double[state.topology().nodes().size()];
+        held = new double[led.length];
+        double mean = rates.values().stream().mapToDouble(rate -> rate).sum() / led.length;
+        rates.forEach((partition, rate) -> {
+            Route route = routeOf(partition);
+            JournalRow row = state.topology().journal(route.journal());
+            meter(row.id()).written(route.pieceId(), (int) (rate * noise() / Ticks.PER_SECOND));
+            led[row.leader()] += rate / mean;
+            row.replicas().forEach(node -> held[node] += rate / mean / JournalRow.COPIES);
+        });
+        leaders.values().forEach(leader -> leader.meter().tick());
+    }
+
+    /** Of the nodes that are running. */
+    Map<Integer, NodeReport> reports(IntUnaryOperator reliefs) {
+        double[] delays =
+                IntStream.range(0, led.length).mapToDouble(this::delayMicros).toArray();
+        Map<Integer, List<JournalRow>> byLeader = new HashMap<>();
+        state.topology()
+                .journals()
+                .forEach(row -> byLeader.computeIfAbsent(row.leader(), _ -> new ArrayList<>())
+                        .add(row));
+        Map<Integer, NodeReport> reports = new TreeMap<>();
+        for (NodeInfo node : state.topology().nodes().values()) {
+            List<Load> loads = new ArrayList<>();
+            List<Delay> races = new ArrayList<>();
+            Commits commits = new Commits(0, 0);
+            for (JournalRow row : byLeader.getOrDefault(node.id(), List.of())) {
+                if (meter(row.id()).load() instanceof Load load) {
+                    loads.add(load);
+                    // Quiet partitions write too little to count as load, but enough to be timed.
+                    if (!rates.isEmpty() && state.catalog().partitionsIn(row.id()) > 0) {
+                        race(row, delays, races);
+                        commits = commits.plus(commits(row, 1 + load.costPerSecond() / 100_000, delays));
+                    }
+                }
+            }
+            if (node.isRunning()) {
+                reports.put(
+                        node.id(),
+                        new NodeReport(loads, races, commits, reliefs.applyAsInt(node.id()), true, List.of(), false));
+            }
+        }
+        return reports;
+    }
+
+    private void race(JournalRow row, double[] delays, List<Delay> races) {
+        int[] followers = row.inSync().stream()
+                .mapToInt(Member::node)
+                .filter(id -> id != row.leader())
+                .toArray();
+        if (followers.length == 2) {
+            long first = (long) (delays[followers[0]] * random.nextExponential());
+            long last = (long) (delays[followers[1]] * random.nextExponential());
+            races.add(new Delay(followers[0], 1, first, last));
+            races.add(new Delay(followers[1], 1, last, first));
+        }
+    }
+
+    private Commits commits(JournalRow row, long batches, double[] delays) {
+        double slowest = 0;
+        for (Member member : row.inSync()) {
+            slowest = Math.max(slowest, delays[member.node()]);
+        }
+        double sending = crowded.contains(row.leader()) ? 300_000 * Math.max(0, led(row.leader()) - hottestShare()) : 0;
+        return new Commits(batches, (long) (batches * (delays[row.leader()] + slowest + sending)));
+    }
+
+    /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows no longer. */
+    private double delayMicros(int node) {
+        return 3000 / Math.max(0.02, 1 - busy(node)) * noise();
+    }
+
+    /** Leading is three fifths of the work. A node that hardly runs is busy with nothing to do. */
+    double busy(int node) {
+        return utilisation * Math.max(0.1, 0.6 * led(node) + 0.4 * held(node)) / speeds.getOrDefault(node, 1.0);
+    }
+
+    private double noise() {
+        return Math.max(0, 1 + NOISE * random.nextGaussian());
+    }
+
+    boolean isSwampedBy(JournalRow row, int node) {
+        return node != row.leader()
+                && row.kind() == JournalKind.HOT
+                && speeds.containsKey(node)
+                && held(node) > heldAtMost;
+    }
+
+    private JournalLoadMeter meter(int journal) {
+        return Objects.requireNonNull(leaders.get(journal)).meter();
+    }
+
+    Route routeOf(long partition) {
+        return Objects.requireNonNull(state.catalog().routeOf(partition));
+    }
+
+    Piece pieceOf(long partition) {
+        return pieces.getOrDefault(partition, Piece.FIRST);
+    }
+
+    int mostPieces() {
+        return pieces.values().stream().mapToInt(Piece::count).max().orElse(1);
+    }
+
+    /** The traffic that a node leads, as a multiple of the mean. */
+    double led(int node) {
+        return led[node];
+    }
+
+    /** The traffic that it holds replicas of, as a multiple of the mean. */
+    double held(int node) {
+        return held[node];
+    }
+
+    double mostLed() {
+        return Arrays.stream(led).max().orElseThrow();
+    }
+
+    double mostHeld() {
+        return Arrays.stream(held).max().orElseThrow();
+    }
+
+    /** What a node would lead with the hottest partition alone, which no balancing can improve on. */
+    double hottestShare() {
+        var all = rates.values().stream().mapToDouble(rate -> rate).summaryStatistics();
+        return led.length * all.getMax() / all.getSum();
+    }
+}

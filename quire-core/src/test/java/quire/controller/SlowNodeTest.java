@@ -1,0 +1,152 @@
+package quire.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.controller.BalancingTest.settled;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import quire.model.JournalKind;
+import quire.model.JournalRow;
+
+@Execution(ExecutionMode.CONCURRENT)
+class SlowNodeTest {
+    @Test
+    void stragglersShedTheirLoadWhileTheRestKeepTheirsAndTheNextControllerRemembers() {
+        ModelCluster cluster = settled(0.5);
+        ModelTraffic traffic = cluster.traffic;
+        traffic.utilisation = 0.55;
+        traffic.speeds.putAll(Map.of(1, 0.2, 7, 0.5, 13, 0.5, 19, 0.5, 25, 0.5));
+
+        cluster.run(30);
+        assertThat(traffic.led(1)).isLessThan(0.6);
+
+        cluster.run(150);
+        assertThat(IntStream.range(0, 30)).allMatch(node -> traffic.busy(node) < 0.85);
+        assertThat(traffic.held(1)).isLessThan(0.6);
+        assertThat(IntStream.range(0, 30).filter(node -> !traffic.speeds.containsKey(node)))
+                .allMatch(node -> traffic.led(node) > 0.7 && traffic.held(node) > 0.6);
+
+        cluster.forgetMoves();
+        cluster.replaceController();
+        cluster.run(400);
+        assertThat(cluster.handovers.size() + cluster.moves().size()).isLessThan(5);
+    }
+
+    @Test
+    void aNodeThatIsSlowEvenWithNoLoadLosesItsQuietTenantsAndGetsItsShareBackOnceItRecovers() {
+        ModelCluster cluster = new ModelCluster(12, 1200, 1);
+        cluster.traffic.heat(BalancingTest.hotSet(cluster, 0, 1200), 0.3, 3e8);
+        cluster.run(20);
+
+        cluster.traffic.speeds.put(1, 0.02);
+        cluster.run(40);
+        assertThat(cluster.journalsLedBy(1)).isZero();
+        cluster.run(140);
+        assertThat(cluster.journals())
+                .filteredOn(row ->
+                        row.kind() != JournalKind.GROUPS && row.replicas().contains(1))
+                .allMatch(row -> cluster.catalog.partitionsIn(row.id()) == 0);
+
+        cluster.traffic.speeds.clear();
+        cluster.run(1900);
+        assertThat(cluster.traffic.led(1)).isGreaterThan(0.7);
+        assertThat(cluster.mostPartitionsLed()).isLessThan(1.15);
+    }
+
+    @Test
+    void aStragglerThatRecoversGetsItsShareBack() {
+        ModelCluster cluster = settled(0.5);
+        cluster.traffic.utilisation = 0.55;
+        cluster.traffic.speeds.put(1, 0.5);
+        cluster.run(120);
+        assertThat(cluster.traffic.led(1)).isLessThan(0.6);
+
+        cluster.traffic.speeds.clear();
+        cluster.run(1400);
+
+        assertThat(cluster.traffic.led(1)).isGreaterThan(0.7);
+    }
+
+    @Test
+    void aNodeTooLoadedToKeepUpGivesAwayWhatItHasFallenBehindOn() {
+        ModelCluster cluster = settled(0.5);
+        cluster.traffic.speeds.put(4, 1.0);
+        cluster.traffic.heldAtMost = 0.9;
+
+        cluster.run(100);
+
+        assertThat(cluster.traffic.held(4)).isLessThan(0.9);
+        assertThat(cluster.state.topology().isCatchingUp(4)).isFalse();
+    }
+
+    @Test
+    void aHotPartitionWhoseLeaderCommitsLateIsSoonLedByANodeThatDoesNot() {
+        ModelCluster cluster = settled(0.3);
+        int leader = cluster.journalOf(cluster.traffic.hottest()).leader();
+
+        cluster.traffic.crowded.add(leader);
+        cluster.run(40);
+
+        assertThat(cluster.traffic.led(leader)).isLessThan(0.7);
+        assertThat(cluster.handovers).isEmpty();
+    }
+
+    @Test
+    void theHottestPartitionSoonLosesAFollowerThatStaysLate() {
+        ModelCluster cluster = settled(0.5);
+        long hottest = cluster.traffic.hottest();
+        int follower = cluster.journalOf(hottest).replicas().getLast();
+
+        cluster.traffic.utilisation = 0.55;
+        cluster.traffic.speeds.put(follower, 0.3);
+        cluster.run(50);
+
+        assertThat(cluster.journalOf(hottest).replicas()).doesNotContain(follower);
+    }
+
+    @Test
+    void aClusterThatIsSaturatedThroughoutMovesNothingForThat() {
+        ModelCluster cluster = settled(0.5);
+        ModelCluster idle = settled(0.5);
+
+        cluster.traffic.utilisation = 2;
+        cluster.run(600);
+        idle.run(600);
+
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.moves()).isEqualTo(idle.moves()).hasSizeLessThan(3);
+    }
+
+    @Test
+    void aPartitionTooHeavyForAnyNodeIsNotPassedRoundAndMovesNoJournal() {
+        ModelCluster cluster = settled(1);
+        long hottest = cluster.traffic.hottest();
+
+        cluster.traffic.utilisation = 0.5;
+        cluster.run(1200);
+
+        assertThat(cluster.moves())
+                .filteredOn(route -> route.partitionId() == hottest)
+                .hasSizeLessThanOrEqualTo(1);
+        assertThat(cluster.handovers).isEmpty();
+    }
+
+    @Test
+    void oneTenantThatSaturatesItsNodesMovesNoBystander() {
+        ModelCluster cluster = new ModelCluster(6, 600, 1);
+        List<Integer> leaders = cluster.leaders();
+        long hot = cluster.partitionsOf(0).getFirst();
+
+        cluster.traffic.utilisation = 1.5;
+        cluster.traffic.heat(List.of(hot), 0, 1e8);
+        cluster.run(1500);
+
+        assertThat(cluster.journals()).map(JournalRow::leader).isEqualTo(leaders);
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.moves()).hasSizeLessThanOrEqualTo(2).allMatch(route -> route.partitionId() == hot);
+    }
+}
