@@ -308,6 +308,36 @@ class FetchTest {
         assertThat(firstError(reply())).isEqualTo(expected);
     }
 
+    /** More partitions than one fetch reads from disk must not get round the wait. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void aFailedReadGivesARetriableErrorButNotSoSoonThatTheClientSpins(int partitions) {
+        for (int partition = 0; partition < partitions; partition++) {
+            write(producer, ORDERS, partition, batch("old"));
+        }
+        node.broker.readsFromDisk = true;
+        node.broker.damaged = true;
+        long began = System.nanoTime();
+
+        var response = consumer.call(fetch(topic, new long[partitions]), FetchResponseData.class);
+
+        assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThanOrEqualTo(Duration.ofMillis(100));
+        assertThat(firstError(response)).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+    }
+
+    @Test
+    void aFailedReadDoesNotKeepBackOtherPartitionsRecords() {
+        write(producer, ORDERS, 0, batch("old"));
+        write(producer, ORDERS, 1, batch("new"));
+        node.broker.log(topic.partitionId(0)).isOnDisk = true;
+        node.broker.damaged = true;
+
+        var response = consumer.call(fetch(topic, 0, 0), FetchResponseData.class);
+
+        assertThat(firstError(response)).isEqualTo(Errors.KAFKA_STORAGE_ERROR);
+        assertThat(values(response)).containsExactly("new");
+    }
+
     private int openSession(int partitions) {
         consumer.send(fetch(topic, new long[partitions]).setSessionEpoch(0).setMaxWaitMs(0));
         return reply().sessionId();

@@ -1,23 +1,43 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import quire.simulator.SimulatedCluster;
-import quire.simulator.SimulatedPartition;
+import quire.model.AdminCommand;
+import quire.model.Batches;
+import quire.model.CommittedBatch;
+import quire.model.Member;
+import quire.model.PieceIds;
+import quire.protocol.CopyMessage;
+import quire.protocol.ReplicationMessage;
+import quire.protocol.HistoryMessage;
+import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceBatches;
+import quire.protocol.HistoryMessage.PieceQuery;
+import quire.protocol.HistoryMessage.PieceRef;
+import quire.protocol.HistoryMessage.PieceRefusal;
+import quire.protocol.HistoryMessage.ReadPiece;
+import quire.simulator.SimulatedNetwork.Envelope;
+import quire.simulator.SimulatedNetwork.Hold;
+import quire.simulator.SimulatedNode;
 
-class HistoryReadTest {
-    private final SimulatedCluster cluster =
-            SimulatedCluster.withNodes(6).journalsPerNode(2).start();
+/** Consumers read what a partition left in other journals, and never miss any of it. */
+class HistoryReadTest extends RemotePieceStory {
+    private static final int LARGE_BYTES = 3000;
 
     @Test
-    void reads() {
-        SimulatedPartition orders = cluster.createPartition("acme.orders");
-        cluster.createTopic("other.wide", 100, Map.of());
-        cluster.healAndSettle();
-        List<String> all = new java.util.ArrayList<>();
+    void everyMessageIsReadWhereverThePartitionHasBeen() {
+        List<String> all = new ArrayList<>();
         for (var row : cluster.topology().journals()) {
             if (row.id() != orders.journal()) {
                 all.addAll(orders.fill(50));
@@ -25,5 +45,235 @@ class HistoryReadTest {
                 assertThat(orders.consumeAll()).isEqualTo(all);
             }
         }
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        cluster.healAndSettle();
+
+        assertThat(orders.consumeAll()).isEqualTo(all);
+    }
+
+    @Test
+    void theLeadersOwnReplicaServesAPieceFromMemoryAndFromDisk() {
+        List<String> written = new ArrayList<>(orders.fill(10));
+        orders.moveTo(second);
+        orders.moveTo(first);
+        List<Envelope> sent = watch(HistoryMessage.class);
+
+        assertThat(led().isFresh(orders.route().pieceId(), 9)).isTrue();
+        assertThat(led().readFresh(orders.route().pieceId(), 9, 1, ByteBuffer::allocate)).isNotNull();
+        written.addAll(orders.fill(500));
+        assertThat(led().isFresh(orders.route().pieceId(), 9)).isFalse();
+        assertThat(orders.consumeAll()).isEqualTo(written);
+        assertThat(sent).isNotEmpty().allMatch(each -> each.from() == each.to());
+    }
+
+    @Test
+    void aConsumerJustBehindTheSealDoesNotWaitForFollowersToApplyIt() {
+        orders.fill(10);
+        orders.moveTo(second);
+        List<Envelope> refusals = watch(PieceRefusal.class);
+
+        assertThat(timeOf(() -> cluster.await(read(9, 1)))).isLessThan(ofMillis(20));
+        assertThat(refusals).isNotEmpty();
+    }
+
+    @Test
+    void aSilentReplicaIsGivenUpOnSoonAndNotAskedNextTime() {
+        leaveBehind(10);
+        SimulatedNode chosen = chosenReplica();
+        silence(List.of(chosen));
+
+        assertThat(timeOf(() -> cluster.await(read(0, 1)))).isBetween(ofMillis(200), ofMillis(600));
+        assertThat(timeOf(() -> cluster.await(read(5, 1)))).isLessThan(ofMillis(50));
+    }
+
+    @Test
+    void aReplicaThatRunsButNeverAnswersIsPassedOverToo() {
+        leaveBehind(10);
+        SimulatedNode chosen = chosenReplica();
+        cluster.network().hold(sent -> sent.from() == chosen.id() && sent.message() instanceof PieceAnswer);
+
+        assertThat(timeOf(() -> cluster.await(read(0, 1)))).isBetween(ofMillis(800), ofMillis(1200));
+        assertThat(timeOf(() -> cluster.await(read(5, 1)))).isLessThan(ofMillis(50));
+    }
+
+    @Test
+    void aPieceThatIsOutOfReachFailsSoonThenAtOnceAndIsReadWhenItIsBack() {
+        List<String> written = leaveBehind(10);
+        Hold cut = silence(oldReplicas());
+
+        assertThat(timeOf(() -> awaitFailure(read(0, 1)))).isLessThan(ofMillis(600));
+        assertThat(timeOf(() -> awaitFailure(read(0, 1)))).isLessThan(ofMillis(5));
+
+        cut.close();
+        cluster.runFor(ofMillis(200));
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void aReplicaThatHasLostItsDiskIsNotBelieved() {
+        List<String> written = leaveBehind(10);
+        SimulatedNode chosen = chosenReplica();
+        cluster.network().hold(sent -> sent.to() == chosen.id() && isAboutTheOldJournal(sent));
+        chosen.wipeDisk();
+        chosen.start();
+        cluster.runFor(ofSeconds(3));
+        Hold cut = silence(oldReplicas().stream().filter(node -> node != chosen).toList());
+        List<Envelope> refusals = watch(PieceRefusal.class);
+
+        awaitFailure(read(0, 1));
+        assertThat(refusals).extracting(Envelope::from).containsExactly(chosen.id());
+
+        cut.close();
+        cluster.runFor(ofMillis(200));
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void aReplicaAnswersOnlyForTheVeryPieceThatWasSealed() {
+        orders.fill(10);
+        int loss = row(first).lossEpoch();
+        long id = PieceIds.of(orders.id(), 0);
+        assertThat(answerAbout(new PieceRef(first, loss, id, 0, 10))).isInstanceOf(PieceRefusal.class);
+
+        orders.moveTo(second);
+
+        assertThat(answerAbout(new PieceRef(first, loss, id, 0, 10))).isInstanceOf(PieceBatches.class);
+        assertThat(answerAbout(new PieceRef(first, loss + 1, id, 0, 10))).isInstanceOf(PieceRefusal.class);
+        assertThat(answerAbout(new PieceRef(first, loss, id, 127, 10))).isInstanceOf(PieceRefusal.class);
+        assertThat(answerAbout(new PieceRef(first, loss, id, 0, 11))).isInstanceOf(PieceRefusal.class);
+    }
+
+    @Test
+    void aReadThatATrimOvertakesIsEmptyAndOneBeyondTheTrimSucceeds() {
+        leaveBehind(10);
+        Hold queries = holdQueries();
+        var trimmed = read(2, 1);
+        var retained = read(7, 1);
+
+        cluster.await(orders.trimVia(orders.leader(), 5));
+        cluster.runUntil(() -> batchesIn(first) == 5, ofSeconds(5));
+        queries.deliver();
+
+        assertThat(cluster.await(trimmed)).isEmpty();
+        assertThat(offsetsIn(cluster.await(retained))).containsExactly(7L);
+    }
+
+    @Test
+    void aReadThatTheTopicsDeletionOvertakesIsEmpty() {
+        leaveBehind(10);
+        Hold queries = holdQueries();
+        var read = read(2, 1);
+
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+        cluster.runUntil(() -> piecesIn(first) + piecesIn(second) == 0, ofSeconds(5));
+        queries.deliver();
+
+        assertThat(cluster.await(read)).isEmpty();
+    }
+
+    @Test
+    void aReadThatAnotherMoveOvertakesSucceeds() {
+        leaveBehind(10);
+        Hold queries = holdQueries();
+        var read = read(8, 1 << 20);
+
+        orders.moveTo(third);
+        queries.deliver();
+
+        assertThat(offsetsIn(cluster.await(read))).containsExactly(8L, 9L);
+    }
+
+    @Test
+    void oneLookUpReadsNothingAheadButAConsumerThatGoesOnStopsWaitingForTheLink() {
+        leaveLargeBacklog(200);
+        List<Envelope> queries = watch(PieceQuery.class);
+
+        long offset = endOf(cluster.await(read(0, 64 << 10)));
+        cluster.runFor(ofMillis(200));
+        assertThat(queries).hasSize(1);
+
+        offset = endOf(cluster.await(read(offset, 64 << 10)));
+        offset = endOf(cluster.await(read(offset, 64 << 10)));
+        cluster.runFor(ofMillis(500));
+        holdQueries();
+        var next = read(offset, 64 << 10);
+        cluster.runFor(ofMillis(1));
+        assertThat(next).isCompleted();
+        assertThat(offsetsIn(next.join())).startsWith(offset).hasSize(21);
+    }
+
+    @Test
+    void aStretchThatComesShortLeavesNoGap() {
+        leaveLargeBacklog(200);
+        SimulatedNode chosen = chosenReplica();
+        List<Envelope> shortened = new ArrayList<>();
+        // As when a replica meets damage.
+        cluster.network().hold(sent -> {
+            return shortened.size() < 3
+                    && sent.message() instanceof PieceBatches answer
+                    && offsetsIn(answer.batches()).contains(70L + 50 * shortened.size())
+                    && shortened.add(sent);
+        });
+
+        List<Long> offsets = new ArrayList<>();
+        for (int handed = 0; offsets.size() < 200; ) {
+            var read = read(offsets.size(), 64 << 10);
+            cluster.runFor(ofMillis(200));
+            for (; handed < shortened.size(); handed++) {
+                var whole = (PieceBatches) shortened.get(handed).message();
+                var part = new PieceBatches(whole.id(), whole.batches().subList(0, 1));
+                orders.leader().broker().receive(memberOf(chosen), part);
+            }
+            offsets.addAll(offsetsIn(cluster.await(read)));
+        }
+
+        assertThat(shortened).hasSize(3);
+        assertThat(offsets).isEqualTo(LongStream.range(0, 200).boxed().toList());
+    }
+
+    private void leaveLargeBacklog(int count) {
+        IntStream.range(0, count).forEach(_ -> orders.produce("x".repeat(LARGE_BYTES)).awaitAcknowledged());
+        leaveBehind(0);
+    }
+
+    private SimulatedNode chosenReplica() {
+        List<Envelope> queries = watch(PieceQuery.class);
+        cluster.await(read(9, 1));
+        return cluster.node(queries.getFirst().to());
+    }
+
+    private HistoryMessage answerAbout(PieceRef piece) {
+        List<Envelope> answers = watch(PieceAnswer.class);
+        SimulatedNode replica = cluster.node(row(first).leader());
+        replica.broker().receive(memberOf(replica), new ReadPiece(1, "acme", piece, 0, ReadPiece.AT_OFFSET, 1, false));
+        cluster.runUntil(() -> !answers.isEmpty(), ofSeconds(1));
+        return (HistoryMessage) answers.getFirst().message();
+    }
+
+    private boolean isAboutTheOldJournal(Envelope sent) {
+        return (sent.message() instanceof ReplicationMessage entries && entries.journal() == first)
+                || (sent.message() instanceof CopyMessage copy && copy.journal() == first);
+    }
+
+    private Member memberOf(SimulatedNode node) {
+        return requireNonNull(cluster.topology().node(node.id())).member();
+    }
+
+    private CompletableFuture<List<CommittedBatch>> read(long offset, int maxBytes) {
+        return led().read(orders.topic(), orders.route(), offset, maxBytes);
+    }
+
+    private Duration timeOf(Runnable action) {
+        Duration began = cluster.elapsed();
+        action.run();
+        return cluster.elapsed().minus(began);
+    }
+
+    private static List<Long> offsetsIn(List<CommittedBatch> batches) {
+        return batches.stream().map(batch -> Batches.baseOffset(batch.bytes())).toList();
+    }
+
+    private static long endOf(List<CommittedBatch> batches) {
+        return batches.getLast().endOffset();
     }
 }
