@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -40,7 +41,10 @@ class OldPieceTest {
         cluster.createTopic(ORDERS.topic(), 1);
         write(0, OLD_MESSAGES);
         List<NodeProcess> oldReplicas = cluster.replicasOf(ORDERS.topic(), 0);
-        NodeProcess stranger = cluster.nodes().stream().filter(node -> !oldReplicas.contains(node)).findFirst().orElseThrow();
+        NodeProcess stranger = cluster.nodes().stream()
+                .filter(node -> !oldReplicas.contains(node))
+                .findFirst()
+                .orElseThrow();
         new ApiClient(new Address(stranger.host(), stranger.port()), PATIENCE, Access.OPEN)
                 .move(ORDERS.topic(), List.of(), null, stranger.id(), false);
         write(OLD_MESSAGES, MESSAGES);
@@ -49,8 +53,10 @@ class OldPieceTest {
         List<Integer> read = new ArrayList<>();
         try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             for (long offset : List.of(0, 12_345, OLD_MESSAGES - 1, OLD_MESSAGES)) {
-                assertThat(consumer.offsetsForTimes(Map.of(ORDERS, FIRST_TIMESTAMP + offset)).get(ORDERS).offset())
-                        .isEqualTo(offset);
+                assertThat(consumer.offsetsForTimes(Map.of(ORDERS, FIRST_TIMESTAMP + offset))
+                                .values())
+                        .extracting(OffsetAndTimestamp::offset)
+                        .containsExactly(offset);
             }
             consumer.assign(List.of(ORDERS));
             consumer.seek(ORDERS, 0);
@@ -75,7 +81,9 @@ class OldPieceTest {
     private static void readUntil(KafkaConsumer<byte[], byte[]> consumer, List<Integer> read, int count) {
         Await.until(count + " messages have been read", PATIENCE, () -> {
             for (int polls = 0; polls < 50 && read.size() < count; polls++) {
-                consumer.poll(Duration.ofMillis(20)).forEach(record -> read.add(ByteBuffer.wrap(record.value()).getInt()));
+                consumer.poll(Duration.ofMillis(20))
+                        .forEach(record ->
+                                read.add(ByteBuffer.wrap(record.value()).getInt()));
             }
             return read.size() >= count;
         });

@@ -112,7 +112,7 @@ final class PieceClient {
             return;
         }
         if (!call.hasStarted()) {
-            window.add(call.query.tenant(), PieceLookups.costOf(call.query));
+            window.enter(call.query.tenant(), PieceLookups.costOf(call.query));
         }
         call.node = candidates.getFirst();
         call.askedAtTick = tick;
@@ -146,7 +146,7 @@ final class PieceClient {
 
     private void end(Call call) {
         if (calls.remove(call.query.id()) != null && call.hasStarted()) {
-            window.add(call.query.tenant(), -PieceLookups.costOf(call.query));
+            window.leave(call.query.tenant(), PieceLookups.costOf(call.query));
             call.asked.forEach(node -> network.send(node, new CancelQuery(call.query.id())));
         }
     }
@@ -161,12 +161,10 @@ final class PieceClient {
     private void review(Call call) {
         if (call.result.isDone()) {
             end(call);
-            return;
-        }
-        List<Integer> candidates = candidates(call);
-        if (candidates.isEmpty() || tick >= call.untilTick) {
+        } else if (tick >= call.untilTick) {
             fail(call);
         } else if (call.hasStarted()) {
+            List<Integer> candidates = candidates(call);
             // All at once, so that a piece whose replicas are all cut off holds its first fetch up only once.
             candidates.forEach(selector::check);
             if (!candidates.contains(call.node)) {

@@ -19,7 +19,7 @@ import quire.storage.Replica;
  */
 final class PieceServer {
     /** More than one asker may have under way, so only the queries that it has given up on could fill it. */
-    private static final int MAX_PER_ASKER = 2048;
+    private static final int MAX_PER_ASKER = 256;
 
     private static final class Job {
         final int asker;

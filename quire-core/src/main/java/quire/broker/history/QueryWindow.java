@@ -12,6 +12,9 @@ final class QueryWindow {
     private static final int MAX_BYTES_FOR_BUSY_TENANTS = 16 << 20;
     private static final int MAX_BYTES_PER_TENANT = 8 << 20;
 
+    /** A read returns a whole batch, of up to twice this, however little it asks for. */
+    private static final int LEAST_BYTES_PER_QUERY = 512 << 10;
+
     private final Map<String, Integer> byTenant = new HashMap<>();
     private int bytes;
 
@@ -25,8 +28,15 @@ final class QueryWindow {
                 || (own < MAX_BYTES_PER_TENANT && bytes < MAX_BYTES_FOR_BUSY_TENANTS);
     }
 
-    /** @param cost negative when the query has ended */
-    void add(String tenant, int cost) {
+    void enter(String tenant, int cost) {
+        add(tenant, Math.max(cost, LEAST_BYTES_PER_QUERY));
+    }
+
+    void leave(String tenant, int cost) {
+        add(tenant, -Math.max(cost, LEAST_BYTES_PER_QUERY));
+    }
+
+    private void add(String tenant, int cost) {
         bytes += cost;
         byTenant.merge(tenant, cost, (own, more) -> own + more == 0 ? null : own + more);
     }

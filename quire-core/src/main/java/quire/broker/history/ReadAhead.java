@@ -21,7 +21,7 @@ import quire.protocol.HistoryMessage.ReadPiece;
  * flight, so it would otherwise wait for the disk and the link between the nodes in turn with its own.
  *
  * <p>A consumer is known by where its last read ended. Each read that goes on from there earns it one more stretch ahead,
- * so a single look-up causes none, and no more is ever wasted than was read. Whatever goes wrong, an ordinary read follows.
+ * so a single look-up causes none, and a short run little. Whatever goes wrong, an ordinary read follows.
  */
 final class ReadAhead {
     /** The most that one answer holds, but for a larger batch. Sending it holds up the engine for under a millisecond. */

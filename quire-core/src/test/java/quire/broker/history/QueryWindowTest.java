@@ -9,11 +9,15 @@ class QueryWindowTest {
 
     private final QueryWindow window = new QueryWindow();
 
-    /** Returns how many reads of a MiB it was allowed. */
     private int fill(String tenant) {
+        return fill(tenant, MIB);
+    }
+
+    /** Returns how many reads it was allowed. */
+    private int fill(String tenant, int bytes) {
         int reads = 0;
         for (; !window.isFull() && window.admits(tenant); reads++) {
-            window.add(tenant, MIB);
+            window.enter(tenant, bytes);
         }
         return reads;
     }
@@ -25,10 +29,15 @@ class QueryWindowTest {
         assertThat(fill("third")).isEqualTo(1);
         assertThat(fill("fourth")).isEqualTo(1);
 
-        window.add("third", -MIB);
+        window.leave("third", MIB);
 
         assertThat(fill("first")).isZero();
         assertThat(fill("third")).isEqualTo(1);
+    }
+
+    @Test
+    void tinyReadsAreLimitedTooSinceEachMayReturnAHugeBatch() {
+        assertThat(fill("first", 1)).isEqualTo(16);
     }
 
     @Test

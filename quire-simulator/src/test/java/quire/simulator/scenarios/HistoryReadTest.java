@@ -19,7 +19,6 @@ import quire.model.CommittedBatch;
 import quire.model.Member;
 import quire.model.PieceIds;
 import quire.protocol.CopyMessage;
-import quire.protocol.ReplicationMessage;
 import quire.protocol.HistoryMessage;
 import quire.protocol.HistoryMessage.PieceAnswer;
 import quire.protocol.HistoryMessage.PieceBatches;
@@ -27,6 +26,7 @@ import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRef;
 import quire.protocol.HistoryMessage.PieceRefusal;
 import quire.protocol.HistoryMessage.ReadPiece;
+import quire.protocol.ReplicationMessage;
 import quire.simulator.SimulatedNetwork.Envelope;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
@@ -59,7 +59,8 @@ class HistoryReadTest extends RemotePieceStory {
         List<Envelope> sent = watch(HistoryMessage.class);
 
         assertThat(led().isFresh(orders.route().pieceId(), 9)).isTrue();
-        assertThat(led().readFresh(orders.route().pieceId(), 9, 1, ByteBuffer::allocate)).isNotNull();
+        assertThat(led().readFresh(orders.route().pieceId(), 9, 1, ByteBuffer::allocate))
+                .isNotNull();
         written.addAll(orders.fill(500));
         assertThat(led().isFresh(orders.route().pieceId(), 9)).isFalse();
         assertThat(orders.consumeAll()).isEqualTo(written);
@@ -232,7 +233,8 @@ class HistoryReadTest extends RemotePieceStory {
     }
 
     private void leaveLargeBacklog(int count) {
-        IntStream.range(0, count).forEach(_ -> orders.produce("x".repeat(LARGE_BYTES)).awaitAcknowledged());
+        IntStream.range(0, count)
+                .forEach(_ -> orders.produce("x".repeat(LARGE_BYTES)).awaitAcknowledged());
         leaveBehind(0);
     }
 

@@ -126,11 +126,13 @@ class HistorySearchTest extends RemotePieceStory {
         leaveBehind(0);
         Hold cut = silence(oldReplicas());
 
-        assertThat(orders.produce(Content.idempotent("paid", 7, 2)).awaitOutcome()).isEqualTo(Outcome.TIMED_OUT);
+        assertThat(orders.produce(Content.idempotent("paid", 7, 2)).awaitOutcome())
+                .isEqualTo(Outcome.TIMED_OUT);
 
         cut.close();
         cluster.runFor(ofMillis(200));
-        assertThat(orders.produce(Content.idempotent("paid", 7, 2)).awaitAcknowledged()).isEqualTo(2);
+        assertThat(orders.produce(Content.idempotent("paid", 7, 2)).awaitAcknowledged())
+                .isEqualTo(2);
     }
 
     private CompletableFuture<Optional<Long>> offsetAt(long from, long timestamp) {

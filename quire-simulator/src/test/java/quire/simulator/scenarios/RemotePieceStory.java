@@ -37,7 +37,8 @@ abstract class RemotePieceStory extends MovedPartitionStory {
     Hold silence(List<SimulatedNode> nodes) {
         return cluster.network()
                 .hold(sent -> nodes.contains(cluster.node(sent.to()))
-                        && (sent.message() instanceof HistoryMessage || sent.message() instanceof ControlMessage.Knock));
+                        && (sent.message() instanceof HistoryMessage
+                                || sent.message() instanceof ControlMessage.Knock));
     }
 
     Hold holdQueries() {
