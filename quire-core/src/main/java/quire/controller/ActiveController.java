@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import quire.controller.admin.AdminCommandExecutor;
 import quire.controller.admin.AdminQueue;
 import quire.controller.admin.TopicNameGuard;
+import quire.controller.audit.PieceAuditor;
 import quire.controller.commit.PendingCommit;
 import quire.controller.commit.Quorum;
 import quire.controller.election.JournalRequestQueue;
@@ -60,6 +61,7 @@ final class ActiveController {
     private final JournalPool pool;
     private final ReassignmentPlanner planner;
     private final PartitionMover mover;
+    private final PieceAuditor auditor;
     private final HistoryGuard history;
     private final NodeRegistrar registrar;
     private final JournalRequestQueue journalRequests = new JournalRequestQueue();
@@ -89,6 +91,7 @@ final class ActiveController {
         this.network = network;
         this.thread = thread;
         this.detector = new FailureDetector(config.silenceMillis(), config.graceMillis());
+        this.auditor = new PieceAuditor(state, network);
         this.mover = new PartitionMover(state, network);
         this.policy = new MovePolicy(state, detector, mover);
         this.pool = new JournalPool(config.pool());
@@ -154,6 +157,7 @@ final class ActiveController {
                 mover.onReady(from, ready);
                 decideSoon();
             }
+            case ControlMessage.PieceReport report -> auditor.onReport(report);
             case AdminRequest request -> {
                 adminRequests.add(from, request);
                 decideSoon();
@@ -174,6 +178,7 @@ final class ActiveController {
         detector.tick();
         adminRequests.tick();
         journalRequests.tick();
+        auditor.tick();
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
@@ -239,6 +244,7 @@ final class ActiveController {
             balance(pending);
         }
         mover.decide(pending);
+        auditor.decide(pending);
         List<AdminQueue.PendingReply> replies = history.hasBegunTenure() ? administer(pending) : List.of();
         pending.journals().stream()
                 .skip(state.topology().journals().size())
@@ -287,12 +293,7 @@ final class ActiveController {
             return List.of();
         }
         AdminCommandExecutor executor = new AdminCommandExecutor(
-                state,
-                pending,
-                journal -> elector.acceptLoss(journal, pending),
-                this::moveForOperator,
-                pool,
-                topicNames);
+                state, pending, journal -> acceptLoss(journal, pending), this::moveForOperator, pool, topicNames);
         boolean isUrgent = pending.movesLeadership();
         List<AdminQueue.PendingReply> answers = adminRequests.serve(executor, state.receipts(), pending, isUrgent);
         // Requests that can only wait are looked at again at each tick.
@@ -307,6 +308,14 @@ final class ActiveController {
             policy.keepFromHome(command.moves());
         }
         return verdict;
+    }
+
+    private AdminResult acceptLoss(int journal, PendingCommit pending) {
+        AdminResult result = elector.acceptLoss(journal, pending);
+        if (result.isOk()) {
+            auditor.restart(pending);
+        }
+        return result;
     }
 
     private void commit(List<Change> changes, List<AdminQueue.PendingReply> replies) {

@@ -30,6 +30,8 @@ public sealed interface Change {
     /** A route goes only with its topic. */
     record PutRoute(Route route) implements Change {}
 
+    record PutAudit(PieceAudit audit) implements Change {}
+
     Kinds<Change> KINDS = new Kinds<Change>("metadata change")
             .add(0, Founded.class, (m, out) -> out.int64(m.clusterId()), in -> new Founded(in.int64()))
             .add(
@@ -79,7 +81,12 @@ public sealed interface Change {
                     12,
                     PutRoute.class,
                     (m, out) -> out.struct(m.route(), Route::write),
-                    in -> new PutRoute(in.struct(Route::read)));
+                    in -> new PutRoute(in.struct(Route::read)))
+            .add(
+                    16,
+                    PutAudit.class,
+                    (m, out) -> out.struct(m.audit(), PieceAudit::write),
+                    in -> new PutAudit(in.struct(PieceAudit::read)));
 
     static void write(Change value, ByteWriter out) {
         out.oneOf(KINDS, value);

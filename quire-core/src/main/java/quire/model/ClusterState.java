@@ -17,6 +17,7 @@ public final class ClusterState {
     private volatile long nextProducerId;
     private Receipts receipts = new Receipts();
     private Lineage lineage = Lineage.EMPTY;
+    private PieceAudit audit = PieceAudit.NONE;
 
     /** Hears of each topic as it changes. */
     public interface Observer {
@@ -70,6 +71,11 @@ public final class ClusterState {
     }
 
     /** For the advancing thread only. */
+    public PieceAudit audit() {
+        return audit;
+    }
+
+    /** For the advancing thread only. */
     public Bookmark bookmark() {
         return new Bookmark(lineage.era().number(), lineage.latest().id(), version);
     }
@@ -111,6 +117,7 @@ public final class ClusterState {
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
                 case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
                 case Change.PutReceipt(Receipt receipt) -> receipts.add(receipt);
+                case Change.PutAudit put -> audit = put.audit();
                 default -> {}
             }
         }
@@ -174,7 +181,8 @@ public final class ClusterState {
                                 .structs(topology().journals(), JournalRow::write)
                                 .structs(routes.all(), Route::write)
                                 .struct(catalog, catalogWriter)
-                                .structs(included.all(), Receipt::write))
+                                .structs(included.all(), Receipt::write)
+                                .struct(audit, PieceAudit::write))
                 .toArray();
     }
 
@@ -211,6 +219,7 @@ public final class ClusterState {
         in.struct(rows -> catalog.advanceTo(rows, leftOut, observer));
         moved.forEach(observer::routeChanged);
         receipts = Receipts.of(in.structs(Receipt::read));
+        audit = in.struct(PieceAudit::read);
         version = newVersion;
         return true;
     }

@@ -22,6 +22,11 @@ public record Handoff(Route route, List<SealedPiece> history, long highestForgot
         }
     }
 
+    /** The same for a later successor. */
+    public Handoff to(Route later) {
+        return new Handoff(later, history, highestForgottenProducer, producers);
+    }
+
     /** Roughly the encoded size. */
     public int sizeBytes() {
         return 64 + 64 * history.size() + 100 * producers.size();

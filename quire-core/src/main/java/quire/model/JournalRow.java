@@ -102,6 +102,10 @@ public record JournalRow(
         return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch, kind);
     }
 
+    public JournalRow withEpoch(int higher) {
+        return new JournalRow(id, version + 1, higher, leader, replicas, inSync, leaving, lossEpoch, kind);
+    }
+
     public JournalRow withInSync(List<Member> members) {
         return new JournalRow(id, version + 1, epoch, leader, replicas, List.copyOf(members), leaving, lossEpoch, kind);
     }

@@ -35,11 +35,11 @@ public sealed interface Payload {
             this(pieceId, remainder, UNJUDGED);
         }
 
-        void write(ByteWriter out) {
+        public void write(ByteWriter out) {
             out.int64(pieceId).struct(remainder, SealedPiece::write).int64(bytesJudged);
         }
 
-        static HistoryTrim read(ByteReader in) {
+        public static HistoryTrim read(ByteReader in) {
             return new HistoryTrim(in.int64(), in.struct(SealedPiece::read), in.int64());
         }
     }
@@ -52,14 +52,20 @@ public sealed interface Payload {
 
     /** @param pieceId the open piece's */
     record Unlisting(long pieceId, int number) {
-        void write(ByteWriter out) {
+        public void write(ByteWriter out) {
             out.int64(pieceId).int32(number);
         }
 
-        static Unlisting read(ByteReader in) {
+        public static Unlisting read(ByteReader in) {
             return new Unlisting(in.int64(), in.int32());
         }
     }
+
+    /**
+     * The leader had this metadata. It precedes each step of a move, so that a node's store is as good a witness of a lost
+     * route as it is of a lost topic.
+     */
+    record MetadataSeen(Bookmark bookmark) implements Payload {}
 
     record DeletePartitions(List<Long> partitionIds) implements Payload {}
 
@@ -120,7 +126,7 @@ public sealed interface Payload {
                     case Trims trims -> 48 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
                     case ExpireProducers expired -> 24 * expired.cutoffs().size();
-                    case EpochStart _ -> 0;
+                    case EpochStart _, MetadataSeen _ -> 0;
                     case OpenPartitions opened -> 8 * opened.partitionIds().size();
                     case SealPieces sealed -> 8 * sealed.pieceIds().size();
                     case ContinuePieces continued ->
@@ -184,7 +190,12 @@ public sealed interface Payload {
                     10,
                     UnlistPieces.class,
                     (m, out) -> out.structs(m.unlistings(), Unlisting::write),
-                    in -> new UnlistPieces(in.structs(Unlisting::read)));
+                    in -> new UnlistPieces(in.structs(Unlisting::read)))
+            .add(
+                    16,
+                    MetadataSeen.class,
+                    (m, out) -> out.struct(m.bookmark(), Bookmark::write),
+                    in -> new MetadataSeen(in.struct(Bookmark::read)));
 
     static void write(Payload value, ByteWriter out) {
         out.oneOf(KINDS, value);

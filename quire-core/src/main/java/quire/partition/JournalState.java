@@ -11,6 +11,7 @@ import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
+import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
@@ -33,6 +34,7 @@ public final class JournalState {
     private int epoch;
     private long timeMillis;
     private long retainedBytes;
+    private Bookmark metadataSeen = Bookmark.NONE;
 
     private LongOpenHashSet changedPartitions = new LongOpenHashSet();
 
@@ -54,6 +56,11 @@ public final class JournalState {
     /** The last applied entry's journal time, or 0. */
     public long timeMillis() {
         return timeMillis;
+    }
+
+    /** The metadata by which a piece was last sealed or continued here. */
+    public Bookmark metadataSeen() {
+        return metadataSeen;
     }
 
     /** Null if it was deleted or never written to. Any thread may ask. */
@@ -130,6 +137,7 @@ public final class JournalState {
             case Payload.TrimHistory(var trims) -> trims.forEach(this::trimHistory);
             case Payload.UnlistPieces(var unlistings) ->
                 unlistings.forEach(each -> changeIfOpen(each.pieceId(), piece -> piece.unlisted(each.number())));
+            case Payload.MetadataSeen(var bookmark) -> metadataSeen = bookmark;
             case Payload.Batch _, Payload.EpochStart _ -> {}
         }
         advanceOver(entry);
@@ -291,6 +299,7 @@ public final class JournalState {
             present.get(i).write(words, Partition.WORDS * i);
         }
         epochStarts.write(out);
+        metadataSeen.write(out);
         return out.int64(position)
                 .int32(epoch)
                 .int64(timeMillis)
@@ -328,6 +337,7 @@ public final class JournalState {
         ByteReader in = new ByteReader(changes);
         producers.readChanges(in);
         epochStarts.read(in);
+        metadataSeen = Bookmark.read(in);
         position = in.int64();
         epoch = in.int32();
         timeMillis = in.int64();

@@ -56,7 +56,7 @@ public final class Partition {
     }
 
     /** Its row in the list of later pieces. */
-    SealedPiece asSealedPiece(int journal) {
+    public SealedPiece asSealedPiece(int journal) {
         return new SealedPiece(
                 piece.number(),
                 journal,

@@ -55,6 +55,14 @@ public sealed interface ControlMessage extends Message {
     /** The leader of this epoch has these open pieces in its committed state, and their partitions have room for more. */
     record ReadyToMove(int journal, int epoch, List<Move> moves) implements ToController {}
 
+    /** All the pieces of moved partitions that a journal had committed, at some time after this audit began. */
+    record PieceReport(int journal, long audit, List<HeldPiece> pieces) implements ToController {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
     /**
      * @param floor the oldest request that the node is still waiting for
      * @param caller whom the node acts for, so that callers take turns

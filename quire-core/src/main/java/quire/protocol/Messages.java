@@ -30,6 +30,7 @@ import quire.protocol.ControlMessage.IdInUse;
 import quire.protocol.ControlMessage.Knock;
 import quire.protocol.ControlMessage.Offer;
 import quire.protocol.ControlMessage.Outset;
+import quire.protocol.ControlMessage.PieceReport;
 import quire.protocol.ControlMessage.Ping;
 import quire.protocol.ControlMessage.Pong;
 import quire.protocol.ControlMessage.Pull;
@@ -42,6 +43,7 @@ import quire.protocol.CopyMessage.WantBatches;
 import quire.protocol.CopyMessage.WantState;
 import quire.protocol.LinkMessage.DelayProbe;
 import quire.protocol.LinkMessage.DelayReport;
+import quire.protocol.MoveMessage.AuditPieces;
 import quire.protocol.MoveMessage.Handoffs;
 import quire.protocol.MoveMessage.RequestMoves;
 import quire.protocol.MoveMessage.WantHandoffs;
@@ -186,6 +188,19 @@ public final class Messages {
                     (m, out) -> out.int32(m.journal()).int32(m.epoch()).structs(m.moves(), Move::write),
                     in -> new ReadyToMove(in.int32(), in.int32(), in.structs(Move::read)))
             .add(
+                    80,
+                    AuditPieces.class,
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.epoch())
+                            .int64(m.audit())
+                            .struct(m.repairs(), PieceRepairs::write),
+                    in -> new AuditPieces(in.int32(), in.int32(), in.int64(), in.struct(PieceRepairs::read)))
+            .add(
+                    81,
+                    PieceReport.class,
+                    (m, out) -> out.int32(m.journal()).int64(m.audit()).structs(m.pieces(), HeldPiece::write),
+                    in -> new PieceReport(in.int32(), in.int64(), in.structs(HeldPiece::read)))
+            .add(
                     28,
                     WantStoredBytes.class,
                     (m, out) -> out.int64(m.id()).structs(m.pieces(), PieceAddress::write),
@@ -299,8 +314,11 @@ public final class Messages {
             .add(
                     74,
                     FreePieces.class,
-                    (m, out) -> out.int32(m.journal()).int32(m.asker()).structs(m.pieces(), ListedPiece::write),
-                    in -> new FreePieces(in.int32(), in.int32(), in.structs(ListedPiece::read)))
+                    (m, out) -> out.int32(m.journal())
+                            .int32(m.asker())
+                            .structs(m.pieces(), ListedPiece::write)
+                            .int32(m.askerEpoch()),
+                    in -> new FreePieces(in.int32(), in.int32(), in.structs(ListedPiece::read), in.int32()))
             .add(
                     75,
                     PiecesFreed.class,

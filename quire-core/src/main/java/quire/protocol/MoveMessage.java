@@ -31,6 +31,14 @@ public sealed interface MoveMessage extends Message {
      */
     record WantHandoffs(int journal, int lossEpoch, List<Route> routes) implements MoveMessage {}
 
+    /** From the controller to the leader of this epoch, who makes the repairs and then sends a {@link ControlMessage.PieceReport}. */
+    record AuditPieces(int journal, int epoch, long audit, PieceRepairs repairs) implements MoveMessage {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
     /** @param lossEpoch of the journal that answers */
     record Handoffs(int journal, int lossEpoch, List<Handoff> handoffs) implements MoveMessage {}
 }

@@ -10,7 +10,8 @@ import quire.model.JournalRow;
 
 /**
  * What a node knows of the cluster's past, which shows whether the controllers have lost some of it. The store's part is
- * as durable as the messages are. The bookmarks cover all other changes, but the one on disk may lag.
+ * as durable as the messages are. The bookmarks cover all other changes, but the one on disk may lag, though never
+ * behind a move in which the node took part.
  *
  * @param onDisk the metadata that its last run had; none once this run has been registered
  * @param inMemory the metadata that it has now

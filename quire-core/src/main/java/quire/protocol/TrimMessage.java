@@ -25,7 +25,7 @@ public sealed interface TrimMessage extends Message {
     record TrimsLocated(int journal, long askedAtMillis, List<TrimLocation> locations) implements TrimMessage {}
 
     /** The asker has committed these rows. An empty one has its piece dropped. */
-    record FreePieces(int journal, int asker, List<ListedPiece> pieces) implements TrimMessage {}
+    record FreePieces(int journal, int asker, List<ListedPiece> pieces, int askerEpoch) implements TrimMessage {}
 
     record PiecesFreed(int journal, List<ListedPiece> pieces) implements TrimMessage {}
 

@@ -21,6 +21,7 @@ import quire.model.Lineage;
 import quire.model.Message;
 import quire.model.NodeInfo;
 import quire.model.Payload;
+import quire.model.PieceAudit;
 import quire.model.Receipt;
 import quire.model.Route;
 import quire.model.Tenant;
@@ -69,7 +70,8 @@ final class Samples {
             List<JournalRow> journals,
             List<Route> routes,
             CatalogRows catalog,
-            List<Receipt> receipts) {}
+            List<Receipt> receipts,
+            PieceAudit audit) {}
 
     final Set<Class<?>> recordsMet = new HashSet<>();
     private final int listItems;
@@ -86,6 +88,7 @@ final class Samples {
                             CopyMessage.class,
                             HistoryMessage.class,
                             LinkMessage.class,
+                            MoveMessage.class,
                             StoredBytesMessage.class,
                             TrimMessage.class,
                             ControlMessage.class)

@@ -37,6 +37,9 @@ final class Inspector {
                 return Optional.of("journal " + row.id() + " isn't served by three replicas in sync");
             }
         }
+        if (cluster.isAuditing()) {
+            return Optional.of("the audit of pieces hasn't ended");
+        }
         for (SimulatedPartition partition : cluster.invariants.moved()) {
             if (partition.exists() && !partition.isServed()) {
                 return Optional.of("the move of " + partition + " is unfinished: " + partition.route());

@@ -293,7 +293,7 @@ final class Invariants {
                         .forEach(route -> change.accept(route.pieceId(), pieces -> pieces.onContinue(journal, route)));
             case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
             case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
-            case Payload.EpochStart _ -> {}
+            case Payload.EpochStart _, Payload.MetadataSeen _ -> {}
         }
         for (long pieceId : changed) {
             SimulatedPartition partition = cluster.partition(pieceId);

@@ -198,6 +198,11 @@ public final class SimulatedCluster {
         }
     }
 
+    /** Whether the controllers have yet to put moved partitions in order after an accepted loss. */
+    public boolean isAuditing() {
+        return consensus.committed().audit().isUnderWay();
+    }
+
     /** How many commits the controllers have made. */
     public long metadataVersion() {
         return consensus.committed().version();

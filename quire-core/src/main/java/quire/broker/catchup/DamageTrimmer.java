@@ -72,12 +72,14 @@ public final class DamageTrimmer {
             Topic topic = catalog.topic(Topic.numberOf(id));
             LOG.warn(
                     "Giving up offsets {} to {} of {}-{}: journal {} has no intact copy of the last of them",
-                    journal.replica().startOffset(id),
+                    journal.replica().state().firstRetainedOffset(id),
                     trim.startOffset() - 1,
                     topic == null ? "a deleted topic" : topic.name(),
                     topic == null ? "?" : topic.indexOf(id),
                     journal.id());
+            // One does nothing. Which one depends on a seal that may be among the uncommitted entries.
             log.appendEvenIfClosed(new Payload.Trims(List.of(trim)));
+            log.appendEvenIfClosed(new Payload.TrimSealed(List.of(trim)));
         }
     }
 }

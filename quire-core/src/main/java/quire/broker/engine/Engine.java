@@ -136,7 +136,7 @@ public final class Engine implements Broker {
                 scheduler,
                 telemetry,
                 this::onMoved);
-        writes = new WriteDispatcher(catalog, this::hosted, telemetry);
+        writes = new WriteDispatcher(cluster, this::hosted, telemetry);
         journals = new HostedJournals(
                 nodeId(), store, catalog, assembler::create, writes, scheduler, listeners, host::fail);
 
@@ -231,6 +231,7 @@ public final class Engine implements Broker {
     }
 
     private void onMetadata() {
+        led.withhold(cluster.audit().routesInDoubt());
         Topology before = topology;
         topology = cluster.topology();
         if (!topology.equals(before)) {
@@ -306,7 +307,7 @@ public final class Engine implements Broker {
     }
 
     public BrokerStatus status() {
-        return status.report(topology, journals.all());
+        return status.report(topology, cluster.audit(), journals.all());
     }
 
     @Override

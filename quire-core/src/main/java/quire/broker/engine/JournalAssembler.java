@@ -70,7 +70,7 @@ final class JournalAssembler {
         Replica replica = store.replica(row.id());
         var journal = new LocalJournal(config.self(), row, replica, cluster::topology, host::elapsedNanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
-        var moves = new JournalMoves(journal, cluster.catalog(), messenger, messenger::tellController, onMoved);
+        var moves = new JournalMoves(journal, cluster, messenger, messenger::tellController, onMoved);
         var roles = new RoleSwitch(
                 journal,
                 messenger,

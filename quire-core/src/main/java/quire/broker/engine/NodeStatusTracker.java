@@ -14,6 +14,7 @@ import quire.broker.status.MoveMonitor;
 import quire.broker.status.PreferredLeadershipWait;
 import quire.broker.status.Readiness;
 import quire.broker.status.Telemetry;
+import quire.model.PieceAudit;
 import quire.model.Route;
 import quire.model.Topology;
 import quire.storage.Store;
@@ -88,7 +89,7 @@ final class NodeStatusTracker {
         telemetry.timeline().noteOwn(text, nanos.getAsLong());
     }
 
-    BrokerStatus report(Topology topology, Collection<HostedJournal> journals) {
+    BrokerStatus report(Topology topology, PieceAudit audit, Collection<HostedJournal> journals) {
         List<BrokerStatus.ReplicaStatus> replicas = journals.stream()
                 .map(HostedJournal::status)
                 .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
@@ -98,7 +99,11 @@ final class NodeStatusTracker {
                 Stream.concat(
                                 notices.rejections().stream(),
                                 Readiness.reasonsAgainst(
-                                        state, topology.node(self), replicas, leadershipWait.isUnderWay(topology))
+                                        state,
+                                        topology.node(self),
+                                        audit,
+                                        replicas,
+                                        leadershipWait.isUnderWay(topology))
                                         .stream())
                         .toList(),
                 notices.duplicates(),

@@ -1,6 +1,7 @@
 package quire.broker.journal;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
@@ -9,6 +10,7 @@ import quire.broker.LedJournal;
 public final class LedJournals {
     private final Broker.Listener listeners;
     private volatile @Nullable LedJournal[] led = new LedJournal[0];
+    private volatile boolean withheld;
 
     public LedJournals(Broker.Listener listeners) {
         this.listeners = listeners;
@@ -18,7 +20,17 @@ public final class LedJournals {
     @Nullable
     public LedJournal get(int journal) {
         @Nullable LedJournal[] now = led;
-        return journal < now.length ? now[journal] : null;
+        return journal < now.length && !withheld ? now[journal] : null;
+    }
+
+    /** While routes are in doubt, a journal can't tell whether a partition that it seems to have has gone on elsewhere. */
+    public void withhold(boolean fromNowOn) {
+        if (withheld != fromNowOn) {
+            withheld = fromNowOn;
+            IntStream.range(0, led.length)
+                    .filter(journal -> led[journal] != null)
+                    .forEach(listeners::leadershipChanged);
+        }
     }
 
     void publish(int journal, @Nullable LedJournal leadership) {

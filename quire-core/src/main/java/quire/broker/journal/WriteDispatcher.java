@@ -11,6 +11,7 @@ import quire.broker.admission.ProducedBatch;
 import quire.broker.replica.LeaderLog;
 import quire.broker.status.Telemetry;
 import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.Route;
 
 /**
@@ -20,14 +21,16 @@ import quire.model.Route;
 public final class WriteDispatcher {
     private record Held(List<ProducedBatch> writes, long sinceTick) {}
 
+    private final ClusterState cluster;
     private final Catalog catalog;
     private final IntFunction<@Nullable HostedJournal> journals;
     private final Telemetry telemetry;
     private final Map<Long, Held> held = new LinkedHashMap<>();
     private long tick;
 
-    public WriteDispatcher(Catalog catalog, IntFunction<@Nullable HostedJournal> journals, Telemetry telemetry) {
-        this.catalog = catalog;
+    public WriteDispatcher(ClusterState cluster, IntFunction<@Nullable HostedJournal> journals, Telemetry telemetry) {
+        this.cluster = cluster;
+        this.catalog = cluster.catalog();
         this.journals = journals;
         this.telemetry = telemetry;
     }
@@ -83,7 +86,8 @@ public final class WriteDispatcher {
     }
 
     private void submit(ProducedBatch write, Route route) {
-        if (journals.apply(route.journal()) instanceof HostedJournal journal) {
+        if (journals.apply(route.journal()) instanceof HostedJournal journal
+                && !cluster.audit().routesInDoubt()) {
             journal.roles().submit(write.routedBy(route));
         } else {
             write.refuse(Outcome.NOT_LEADER, telemetry);

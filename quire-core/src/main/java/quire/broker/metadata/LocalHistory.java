@@ -1,6 +1,8 @@
 package quire.broker.metadata;
 
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Host;
@@ -8,6 +10,7 @@ import quire.model.Bookmark;
 import quire.model.ClusterState;
 import quire.model.Lineage;
 import quire.model.Member;
+import quire.model.Payload;
 import quire.model.Topic;
 import quire.protocol.NodeHistory;
 import quire.storage.Replica;
@@ -30,12 +33,26 @@ final class LocalHistory {
         this.cluster = cluster;
         this.store = store;
         this.host = host;
-        this.onDisk = host.savedBookmark(store.clusterId());
+        this.onDisk = Stream.concat(
+                        Stream.of(host.savedBookmark(store.clusterId())),
+                        store.journals().stream().map(store::replica).map(LocalHistory::seenBy))
+                .max(Comparator.comparingInt(Bookmark::era).thenComparingLong(Bookmark::version))
+                .orElseThrow();
         this.highestTopicNumber = store.journals().stream()
                 .flatMap(journal -> store.replica(journal).state().partitions().stream())
                 .mapToLong(partition -> Topic.numberOf(partition.id()))
                 .max()
                 .orElse(0);
+    }
+
+    /** Only committed metadata is ever seen, so an entry is evidence whether or not it commits. */
+    private static Bookmark seenBy(Replica replica) {
+        for (long position = replica.end() - 1; position >= replica.committedEnd(); position--) {
+            if (replica.entry(position).payload() instanceof Payload.MetadataSeen(Bookmark seen)) {
+                return seen;
+            }
+        }
+        return replica.state().metadataSeen();
     }
 
     NodeHistory describe() {

@@ -8,12 +8,14 @@ import java.util.Map;
 import java.util.function.LongConsumer;
 import quire.broker.replica.LocalJournal;
 import quire.model.Handoff;
+import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.Route;
 import quire.model.Ticks;
 import quire.partition.Handoffs;
 import quire.protocol.MoveMessage;
 import quire.protocol.MoveMessage.WantHandoffs;
+import quire.protocol.PieceRepairs.Relay;
 
 /**
  * Gives sealed pieces' handoffs to the leaders that continue them. A seal is committed and final, so any replica that has
@@ -23,7 +25,8 @@ final class HandoffSource {
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
     private static final int PATIENCE_TICKS = Ticks.ofMillis(300);
 
-    private record Asker(int node, int journal) {}
+    /** @param from the journal from which it expects the handoffs */
+    private record Asker(int node, int journal, int from) {}
 
     private record Question(int node, Route route, long untilTick) {}
 
@@ -84,8 +87,31 @@ final class HandoffSource {
                 Handoffs.of(journal.replica().state(), asked, journal.clock().nowMillis())) {
             if (early.remove(handoff.route().partitionId()) instanceof Question question) {
                 answers.computeIfAbsent(
-                                new Asker(question.node(), question.route().journal()), _ -> new ArrayList<>())
+                                new Asker(question.node(), question.route().journal(), journal.id()),
+                                _ -> new ArrayList<>())
                         .add(handoff);
+            }
+        }
+        answers.forEach(this::send);
+    }
+
+    /** Only after an accepted loss. Nobody asks for these, since their routes name the journal of a piece that is lost. */
+    void relay(List<Relay> relays) {
+        Map<Route, Route> inPlaceOf = new LinkedHashMap<>();
+        for (Relay relay : relays) {
+            Route route = relay.route();
+            inPlaceOf.put(
+                    new Route(route.partitionId(), relay.piece() + 1, route.journal(), journal.id(), 0, 0), route);
+        }
+        Map<Asker, List<Handoff>> answers = new LinkedHashMap<>();
+        for (Handoff handoff : Handoffs.of(
+                journal.replica().state(),
+                List.copyOf(inPlaceOf.keySet()),
+                journal.clock().nowMillis())) {
+            JournalRow target = journal.topology().journal(handoff.route().journal());
+            if (target.hasLeader() && inPlaceOf.get(handoff.route()) instanceof Route route) {
+                answers.computeIfAbsent(new Asker(target.leader(), target.id(), route.from()), _ -> new ArrayList<>())
+                        .add(handoff.to(route));
             }
         }
         answers.forEach(this::send);
@@ -101,7 +127,10 @@ final class HandoffSource {
                 List<Handoff> some = List.copyOf(handoffs.subList(first, end));
                 network.send(
                         asker.node(),
-                        new MoveMessage.Handoffs(asker.journal(), journal.row().lossEpoch(), some));
+                        new MoveMessage.Handoffs(
+                                asker.journal(),
+                                journal.topology().journal(asker.from()).lossEpoch(),
+                                some));
                 first = end;
                 bytes = 0;
             }

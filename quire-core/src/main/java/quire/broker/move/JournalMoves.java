@@ -8,13 +8,14 @@ import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
 import quire.model.Batches;
 import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.Entry;
 import quire.model.Handoff;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.Payload;
 import quire.model.Route;
-import quire.protocol.ControlMessage.ReadyToMove;
+import quire.protocol.ControlMessage.ToController;
 import quire.protocol.MoveMessage;
 
 /**
@@ -36,21 +37,24 @@ public final class JournalMoves {
     private final PieceSealer sealer;
     private final HandoffSource source;
     private final PieceContinuer continuer;
+    private final PieceRepairer repairer;
     private final LongConsumer onMoved;
     private int ledEpoch = -1;
 
     /** @param onMoved is told of a partition whose clients may go on, because it has left or because it has arrived */
     public JournalMoves(
             LocalJournal journal,
-            Catalog catalog,
+            ClusterState cluster,
             Network network,
-            Consumer<ReadyToMove> toController,
+            Consumer<ToController> toController,
             LongConsumer onMoved) {
+        Catalog catalog = cluster.catalog();
         this.journal = journal;
-        this.requests = new MoveRequests(journal, catalog, toController);
-        this.sealer = new PieceSealer(journal.replica(), catalog);
+        this.requests = new MoveRequests(journal, catalog, toController::accept);
+        this.sealer = new PieceSealer(journal.replica(), catalog, cluster::bookmark);
         this.source = new HandoffSource(journal, network, onMoved);
-        this.continuer = new PieceContinuer(journal, catalog, network);
+        this.continuer = new PieceContinuer(journal, catalog, cluster::bookmark, network);
+        this.repairer = new PieceRepairer(journal, cluster, sealer, source, continuer, toController);
         this.onMoved = onMoved;
         onStateReplaced();
     }
@@ -112,6 +116,7 @@ public final class JournalMoves {
             case MoveMessage.WantHandoffs want -> source.onQuestion(from.node(), want);
             case MoveMessage.RequestMoves request when log != null && isReady(log) -> requests.onRequest(request, log);
             case MoveMessage.Handoffs answer when log != null && isReady(log) -> continuer.onHandoffs(answer, log);
+            case MoveMessage.AuditPieces request when log != null && isReady(log) -> repairer.onRequest(request, log);
             default -> {}
         }
     }

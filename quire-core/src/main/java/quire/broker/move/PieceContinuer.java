@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.model.Bookmark;
 import quire.model.Catalog;
 import quire.model.Handoff;
 import quire.model.JournalRow;
@@ -27,6 +29,7 @@ final class PieceContinuer {
 
     private final LocalJournal journal;
     private final Catalog catalog;
+    private final Supplier<Bookmark> metadata;
     private final Network network;
 
     /** The routes, by partition, whose pieces the committed state lacks. */
@@ -39,9 +42,10 @@ final class PieceContinuer {
 
     private int retries;
 
-    PieceContinuer(LocalJournal journal, Catalog catalog, Network network) {
+    PieceContinuer(LocalJournal journal, Catalog catalog, Supplier<Bookmark> metadata, Network network) {
         this.journal = journal;
         this.catalog = catalog;
+        this.metadata = metadata;
         this.network = network;
     }
 
@@ -135,13 +139,23 @@ final class PieceContinuer {
     }
 
     void onHandoffs(Handoffs answer, ControlLog log) {
+        accept(
+                answer.handoffs().stream()
+                        .filter(handoff -> isAwaited(handoff.route())
+                                && journal.topology()
+                                                .journal(handoff.route().from())
+                                                .lossEpoch()
+                                        == answer.lossEpoch())
+                        .toList(),
+                log);
+    }
+
+    void accept(List<Handoff> handoffs, ControlLog log) {
         List<Handoff> accepted = new ArrayList<>();
         List<Long> orphans = new ArrayList<>();
-        for (Handoff handoff : answer.handoffs()) {
+        for (Handoff handoff : handoffs) {
             Route route = handoff.route();
-            if (isAwaited(route)
-                    && journal.topology().journal(route.from()).lossEpoch() == answer.lossEpoch()
-                    && appended.add(route)) {
+            if (isAwaited(route) && appended.add(route)) {
                 accepted.add(handoff);
                 if (journal.replica().state().partition(route.pieceId()) != null) {
                     orphans.add(route.pieceId());
@@ -153,6 +167,7 @@ final class PieceContinuer {
             log.appendControl(new Payload.DeletePartitions(orphans));
         }
         if (!accepted.isEmpty()) {
+            log.appendControl(new Payload.MetadataSeen(metadata.get()));
             log.appendControl(new Payload.ContinuePieces(accepted));
         }
     }

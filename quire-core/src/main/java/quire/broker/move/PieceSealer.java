@@ -3,7 +3,9 @@ package quire.broker.move;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import quire.broker.replica.ControlLog;
+import quire.model.Bookmark;
 import quire.model.Catalog;
 import quire.model.Payload;
 import quire.model.PieceIds;
@@ -17,12 +19,14 @@ final class PieceSealer {
 
     private final Replica replica;
     private final Catalog catalog;
+    private final Supplier<Bookmark> metadata;
     private final Set<Long> due = new LinkedHashSet<>();
     private boolean awaitsCommit;
 
-    PieceSealer(Replica replica, Catalog catalog) {
+    PieceSealer(Replica replica, Catalog catalog, Supplier<Bookmark> metadata) {
         this.replica = replica;
         this.catalog = catalog;
+        this.metadata = metadata;
     }
 
     void reconsiderAll() {
@@ -60,6 +64,7 @@ final class PieceSealer {
         List<Long> pieceIds = due.stream().limit(MAX_PER_ENTRY).toList();
         if (!pieceIds.isEmpty()) {
             awaitsCommit = true;
+            log.appendControl(new Payload.MetadataSeen(metadata.get()));
             log.appendControl(new Payload.SealPieces(pieceIds)).thenRun(() -> awaitsCommit = false);
         }
     }

@@ -83,7 +83,11 @@ final class HistoryTrimBatch {
         }
         queries.forEach((to, all) ->
                 send(network, all, some -> new TrimMessage.LocateTrims(to, journal.id(), nowMillis, some)));
-        unfreed.forEach((to, all) -> send(network, all, some -> new TrimMessage.FreePieces(to, journal.id(), some)));
+        unfreed.forEach((to, all) -> send(
+                network,
+                all,
+                some -> new TrimMessage.FreePieces(
+                        to, journal.id(), some, journal.row().epoch())));
     }
 
     private <T> void send(Network network, List<T> all, Function<List<T>, TrimMessage> wrap) {

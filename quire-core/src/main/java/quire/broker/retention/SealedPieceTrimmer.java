@@ -9,6 +9,7 @@ import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.scheduling.MaintenanceQueue;
+import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.Payload;
 import quire.model.PieceIds;
@@ -81,6 +82,12 @@ final class SealedPieceTrimmer {
     }
 
     void free(int from, FreePieces request, ControlLog log) {
+        List<JournalRow> journals = journal.topology().journals();
+        // An accepted loss may have undone the trims of an earlier epoch. If not, the present leader asks again.
+        if (request.asker() >= journals.size()
+                || request.askerEpoch() < journals.get(request.asker()).epoch()) {
+            return;
+        }
         List<Payload.Trim> trims = new ArrayList<>();
         List<Long> dropped = new ArrayList<>();
         List<ListedPiece> freed = new ArrayList<>();

@@ -8,6 +8,7 @@ import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.BrokerStatus.Role;
 import quire.broker.ServingState;
 import quire.model.NodeInfo;
+import quire.model.PieceAudit;
 
 /** Says in words why a node isn't in sync on all its journals, or hasn't finished starting. */
 public final class Readiness {
@@ -16,7 +17,11 @@ public final class Readiness {
     private Readiness() {}
 
     public static List<String> reasonsAgainst(
-            ServingState state, @Nullable NodeInfo own, List<ReplicaStatus> replicas, boolean awaitsPreferredJournals) {
+            ServingState state,
+            @Nullable NodeInfo own,
+            PieceAudit audit,
+            List<ReplicaStatus> replicas,
+            boolean awaitsPreferredJournals) {
         List<String> reasons = new ArrayList<>();
         switch (state) {
             case STARTING -> reasons.add("waiting for the controller to register this node");
@@ -30,6 +35,10 @@ public final class Readiness {
                                     : own.isRunning() ? "stopping" : "the controller takes this node to be down");
                 }
             }
+        }
+        if (audit.routesInDoubt()) {
+            reasons.add(
+                    "metadata was lost, so nothing is served until every journal works and has said which partitions it holds; see `quire journal list --unhealthy`");
         }
         List<ReplicaStatus> behind = replicas.stream()
                 .filter(replica -> replica.role() != Role.LEADER && replica.role() != Role.FOLLOWER)

@@ -18,6 +18,7 @@ import quire.model.JournalRow;
 import quire.model.Lineage;
 import quire.model.Member;
 import quire.model.NodeInfo;
+import quire.model.PieceAudit;
 import quire.protocol.ControlMessage;
 import quire.protocol.NodeHistory;
 
@@ -142,6 +143,7 @@ public final class HistoryGuard {
                 era);
         pending.add(beginTenure());
         pending.add(new Change.BeginEra(new Lineage.Era(era, term, forked)));
+        pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         for (JournalRow row : pending.journals()) {
             // Whoever is left out of a forked journal's set copies it afresh.
             pending.put((forked.contains(row.id()) ? row.withInSync(survivors(row)) : row).unverified(era));

@@ -133,11 +133,13 @@ public final class PartitionMover {
         }
     }
 
-    /** Null if the move is out of date, or can never be made. */
+    /** Null if the move is out of date, can never be made, or would get in the way of an audit. */
     private @Nullable Route routeBefore(Move move) {
         Route route = state.catalog().routeOf(move.partitionId());
         Topic topic = state.catalog().topicOfPartition(move.partitionId());
-        boolean isMovable = topic != null && !topic.name().equals(Topic.GROUPS);
+        boolean isMovable = topic != null
+                && !topic.name().equals(Topic.GROUPS)
+                && !state.audit().isUnderWay();
         return isMovable && route != null && route.piece() == move.piece() && route.journal() != move.to()
                 ? route
                 : null;

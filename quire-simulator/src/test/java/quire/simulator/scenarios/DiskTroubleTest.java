@@ -30,7 +30,7 @@ class DiskTroubleTest extends OneJournalStory {
                 .getKey();
     }
 
-    private static String flipOldBatch(SimulatedDisk disk) {
+    static String flipOldBatch(SimulatedDisk disk) {
         String name = oldSegment(disk);
         disk.flipBit(name, 4000);
         return "flipped a bit in " + name;

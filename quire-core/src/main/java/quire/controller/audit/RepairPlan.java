@@ -1,0 +1,188 @@
+package quire.controller.audit;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quire.model.Handoff;
+import quire.model.JournalKind;
+import quire.model.Payload.HistoryTrim;
+import quire.model.Payload.Unlisting;
+import quire.model.Route;
+import quire.model.SealedPiece;
+import quire.model.Topology;
+import quire.protocol.HeldPiece;
+import quire.protocol.PieceRepairs;
+
+/**
+ * Compares partitions with what their journals hold, and collects the next repairs. It doesn't ask what was lost. A
+ * partition is sound when its route names an open piece, every piece which that lists is whole, and there is no other.
+ *
+ * <p>Reports may be of different ages. That is safe because no partition moves during an audit, a piece takes no batch once
+ * its route has gone on, and starts only rise.
+ */
+final class RepairPlan {
+    private final Topology topology;
+    private final Set<Integer> reported;
+    private final boolean routesInDoubt;
+    private final Map<Integer, PieceRepairs> repairs = new TreeMap<>();
+    private final List<Route> routes = new ArrayList<>();
+
+    /** @param reported the journals whose pieces are known */
+    RepairPlan(Topology topology, Set<Integer> reported, boolean routesInDoubt) {
+        this.topology = topology;
+        this.reported = reported;
+        this.routesInDoubt = routesInDoubt;
+    }
+
+    /** By journal. One with an empty list has only to report again. */
+    Map<Integer, PieceRepairs> repairs() {
+        return repairs;
+    }
+
+    List<Route> routes() {
+        return routes;
+    }
+
+    boolean knowsAllJournals() {
+        return reported.size() == topology.journals().size();
+    }
+
+    /** Returns whether the partition is known to be sound. */
+    boolean examine(Route route, List<HeldPiece> pieces) {
+        if (routesInDoubt ? !knowsAllJournals() : !isKnown(route.journal())) {
+            return false;
+        }
+        HeldPiece routed = find(pieces, route.journal(), route.piece());
+        if (routesInDoubt
+                && highest(pieces, Integer.MAX_VALUE) instanceof HeldPiece highest
+                && highest.number() >= route.piece() + (routed == null ? 0 : 1)) {
+            routes.add(routeTo(highest, route));
+            return false;
+        }
+        if (routed == null && route.hasMoved()) {
+            continueAgain(route, pieces);
+            return false;
+        }
+        if (routed != null && routed.sealed()) {
+            routes.add(routeTo(routed, route));
+            return false;
+        }
+        boolean isWhole = routed == null || checkHistory(routed, pieces);
+        boolean hasOrphans = dropOrphans(routed, pieces);
+        return isWhole && !hasOrphans && knowsAllJournals();
+    }
+
+    /** A sealed piece is continued where it lies, since that journal is known to work. */
+    private Route routeTo(HeldPiece piece, Route stale) {
+        int journal = piece.journal();
+        int home = topology.journal(journal).kind() == JournalKind.QUIET ? journal : stale.home();
+        if (piece.sealed()) {
+            return new Route(piece.partitionId(), piece.number() + 1, journal, journal, piece.epochShift() + 1, home);
+        }
+        int from =
+                piece.history().isEmpty() ? journal : piece.history().getLast().journal();
+        return new Route(
+                piece.partitionId(), piece.number(), journal, exists(from) ? from : journal, piece.epochShift(), home);
+    }
+
+    private void continueAgain(Route route, List<HeldPiece> pieces) {
+        if (find(pieces, route.from(), route.piece() - 1) != null) {
+            // The two journals do this by themselves, as in any move.
+            repairsIn(route.journal());
+        } else if (knowsAllJournals()) {
+            PieceRepairs inTarget = repairsIn(route.journal());
+            HeldPiece survivor = highest(pieces, route.piece());
+            // An id comes round only when its last piece has been dropped, so what is left then had all expired.
+            if (survivor != null
+                    && pieces.stream()
+                            .noneMatch(piece -> piece.number() < route.piece() && piece.pieceId() == route.pieceId())) {
+                repairsIn(survivor.journal()).relays().add(new PieceRepairs.Relay(survivor.number(), route));
+            } else {
+                inTarget.restarts().add(restart(route, survivor));
+            }
+        }
+    }
+
+    private static Handoff restart(Route route, @Nullable HeldPiece survivor) {
+        long end = survivor == null ? 0 : survivor.extent().endOffset();
+        int epoch = survivor == null ? 0 : survivor.extent().lastEpoch();
+        var nothing = new SealedPiece(route.piece() - 1, route.from(), end, end, 0, 0, Long.MIN_VALUE, epoch, epoch);
+        return new Handoff(route, List.of(nothing), -1, List.of());
+    }
+
+    /** Offsets have no gaps, so the start moves past the newest hole. Returns whether there is none. */
+    private boolean checkHistory(HeldPiece open, List<HeldPiece> pieces) {
+        boolean isWhole = true;
+        for (SealedPiece listed : open.history().reversed()) {
+            // An empty piece may have been dropped, and leaves no hole.
+            if (listed.isEmpty() && !exists(listed.journal())) {
+                repairsIn(open.journal()).unlistings().add(new Unlisting(open.pieceId(), listed.number()));
+                isWhole = false;
+            }
+            if (listed.isEmpty() || !isKnown(listed.journal())) {
+                continue;
+            }
+            SealedPiece held =
+                    find(pieces, listed.journal(), listed.number()) instanceof HeldPiece piece ? piece.extent() : null;
+            if (held == null || held.endOffset() != listed.endOffset() || held.lastEpoch() != listed.lastEpoch()) {
+                repairsIn(open.journal()).trims().add(new HistoryTrim(open.pieceId(), listed.emptied()));
+                return false;
+            }
+            if (held.startOffset() > listed.startOffset()) {
+                SealedPiece remainder = listed.cutAt(
+                        held.startOffset(), held.retainedBytes(), listed.oldestMillis(), held.startEpoch());
+                repairsIn(open.journal()).trims().add(new HistoryTrim(open.pieceId(), remainder));
+                return false;
+            }
+        }
+        return isWhole;
+    }
+
+    /** @param open null for a first piece that has not been written */
+    private boolean dropOrphans(@Nullable HeldPiece open, List<HeldPiece> pieces) {
+        List<SealedPiece> listed = open == null ? List.of() : open.history();
+        List<HeldPiece> orphans = pieces.stream()
+                .filter(piece -> !piece.equals(open))
+                .filter(piece -> listed.stream().noneMatch(row -> isAt(piece, row.journal(), row.number())))
+                .toList();
+        orphans.forEach(orphan -> repairsIn(orphan.journal()).orphans().add(orphan.pieceId()));
+        return !orphans.isEmpty();
+    }
+
+    private PieceRepairs repairsIn(int journal) {
+        return repairs.computeIfAbsent(journal, _ -> PieceRepairs.empty());
+    }
+
+    /** A journal that was made in lost metadata is known to hold nothing. */
+    private boolean isKnown(int journal) {
+        return reported.contains(journal) || !exists(journal);
+    }
+
+    private boolean exists(int journal) {
+        return journal < topology.journals().size();
+    }
+
+    private static @Nullable HeldPiece highest(List<HeldPiece> pieces, int below) {
+        return pieces.stream()
+                .filter(piece -> piece.number() < below)
+                .max(Comparator.comparingInt(HeldPiece::number)
+                        .thenComparingInt(piece -> piece.extent().lastEpoch())
+                        .thenComparingInt(HeldPiece::journal))
+                .orElse(null);
+    }
+
+    private static @Nullable HeldPiece find(List<HeldPiece> pieces, int journal, int number) {
+        return pieces.stream()
+                .filter(piece -> isAt(piece, journal, number))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private static boolean isAt(HeldPiece piece, int journal, int number) {
+        return piece.journal() == journal && piece.number() == number;
+    }
+}

@@ -1,0 +1,139 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import quire.broker.Outcome;
+import quire.model.AdminCommand;
+import quire.model.JournalRow;
+import quire.model.SealedPiece;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+import quire.storage.SimulatedDisk;
+
+/** Three journals that share no node, so that each can lose entries by itself. The controllers are on A's nodes. */
+abstract class LossStory {
+    final SimulatedCluster cluster;
+    final SimulatedPartition orders;
+    final int a;
+    final int b;
+    final int c;
+
+    /** One replica's disk as it once was. */
+    record Backup(int journal, SimulatedNode node, SimulatedDisk disk) {}
+
+    LossStory(long seed) {
+        cluster = SimulatedCluster.withNodes(9).seed(seed).start();
+        orders = createOn("acme.orders", 0);
+        a = orders.journal();
+        b = createOn("other.b", 3).journal();
+        c = createOn("other.c", 6).journal();
+    }
+
+    private SimulatedPartition createOn(String topic, int firstNode) {
+        return cluster.createPartitionOn(topic, Map.of(), cluster.nodes().subList(firstNode, firstNode + 3));
+    }
+
+    void write(String... texts) {
+        Stream.of(texts).forEach(text -> orders.produce(text).awaitAcknowledged());
+    }
+
+    JournalRow row(int journal) {
+        return cluster.topology().journal(journal);
+    }
+
+    List<SimulatedNode> nodesOf(int journal) {
+        return row(journal).replicas().stream().map(cluster::node).toList();
+    }
+
+    Backup backUp(int journal) {
+        cluster.runFor(ofSeconds(1));
+        SimulatedNode node = nodesOf(journal).getLast();
+        return new Backup(journal, node, node.copyDisk());
+    }
+
+    Backup nothingOf(int journal) {
+        return new Backup(journal, nodesOf(journal).getLast(), new SimulatedDisk());
+    }
+
+    /** Leaves each journal with nothing but its backup, on a node outside the in-sync set, so that it waits. */
+    void spoil(Backup... backups) {
+        for (Backup backup : backups) {
+            backup.node().kill();
+            cluster.runUntil(() -> row(backup.journal()).memberOn(backup.node().id()) == null, ofSeconds(15));
+        }
+        for (Backup backup : backups) {
+            nodesOf(backup.journal()).forEach(SimulatedNode::wipeDisk);
+            backup.node().replaceDisk(backup.disk());
+        }
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+    }
+
+    void accept(int journal) {
+        assertThat(row(journal).hasLeader()).isFalse();
+        assertThat(cluster.administer(new AdminCommand.AcceptLoss(journal)).isOk())
+                .isTrue();
+    }
+
+    void goBackTo(Backup... backups) {
+        spoil(backups);
+        Stream.of(backups).forEach(backup -> accept(backup.journal()));
+        settle();
+    }
+
+    /** Nodes that ran on lost metadata stop once, and are started again. */
+    void settle() {
+        cluster.heal();
+        cluster.runFor(ofSeconds(3));
+        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(3));
+        assertPiecesAreInOrder(orders);
+    }
+
+    /** One open piece, where the route says, and besides it only those that it lists. */
+    void assertPiecesAreInOrder(SimulatedPartition partition) {
+        List<String> held = new ArrayList<>();
+        for (JournalRow row : cluster.topology().journals()) {
+            cluster.node(row.leader())
+                    .piecesOf(partition, row.id())
+                    .forEach(each -> held.add(describe(
+                            each.piece().number(), row.id(), each.piece().sealed())));
+        }
+        List<String> allowed =
+                new ArrayList<>(List.of(describe(partition.route().piece(), partition.journal(), false)));
+        for (SealedPiece listed : partition.earlierPieces()) {
+            allowed.add(describe(listed.number(), listed.journal(), true));
+            assertThat(listed.isEmpty() || held.contains(allowed.getLast()))
+                    .as("%s is held", listed)
+                    .isTrue();
+        }
+        assertThat(held).isSubsetOf(allowed);
+    }
+
+    private static String describe(int number, int journal, boolean sealed) {
+        return (sealed ? "sealed" : "open") + " piece " + number + " in journal " + journal;
+    }
+
+    /** Deletes all messages before an offset, and lets the earlier pieces' journals hear of it. */
+    void deleteBefore(long offset) {
+        cluster.runUntil(orders::isServed, ofSeconds(10));
+        assertThat(cluster.await(orders.trimVia(orders.leader(), offset))).isEqualTo(Outcome.OK);
+        cluster.runFor(ofSeconds(5));
+    }
+
+    long startOffset() {
+        return requireNonNull(orders.ledBy(orders.leader()))
+                .startOffset(orders.route().pieceId());
+    }
+
+    int clientEpoch() {
+        return orders.route().clientEpoch(orders.row().epoch());
+    }
+}

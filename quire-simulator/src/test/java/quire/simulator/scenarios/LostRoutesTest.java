@@ -1,0 +1,188 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.broker.Outcome;
+import quire.protocol.ControlMessage;
+import quire.protocol.MoveMessage;
+import quire.simulator.SimulatedNode;
+import quire.storage.SimulatedDisk;
+
+/** The controllers go back to metadata from before some of a partition's moves. */
+class LostRoutesTest extends LossStory {
+    LostRoutesTest() {
+        super(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theHighestPieceGivesTheRoute(boolean hadMovedBefore) {
+        write("0");
+        if (hadMovedBefore) {
+            orders.moveTo(c);
+        }
+        Runnable rollBack = cluster.backUpControllers();
+        orders.moveTo(b);
+        write("1");
+        orders.moveTo(a);
+        orders.moveTo(b);
+        write("2");
+        int epoch = clientEpoch();
+
+        loseMetadata(rollBack);
+        write("3");
+
+        assertThat(orders.journal()).isEqualTo(b);
+        assertThat(clientEpoch()).isGreaterThan(epoch);
+        orders.moveTo(c);
+        assertThat(orders.consumeAll()).containsExactly("0", "1", "2", "3");
+    }
+
+    @Test
+    void aSealedPieceWithNoSuccessorIsContinued() {
+        write("0");
+        Runnable rollBack = cluster.backUpControllers();
+        var handoffs = cluster.network().hold(envelope -> envelope.message() instanceof MoveMessage.Handoffs);
+        orders.routeTo(b);
+        cluster.runUntil(() -> handoffs.size() > 0, ofSeconds(1));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        handoffs.close();
+
+        loseMetadata(rollBack);
+        write("1");
+
+        assertThat(orders.consumeAll()).containsExactly("0", "1");
+    }
+
+    /** Its birthplace has dropped its first piece, so there it looks like a partition that was never written. */
+    @Test
+    void aStaleRouteIsNotServedUntilEveryJournalHasReported() {
+        Runnable rollBack = cluster.backUpControllers();
+        write("deleted");
+        orders.moveTo(b);
+        write("deleted too", "2");
+        deleteBefore(2);
+        nodesOf(b).forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        for (int round = 0; round < 3; round++) {
+            List.of(a, c).forEach(journal -> nodesOf(journal).forEach(SimulatedNode::start));
+            cluster.runFor(ofSeconds(8));
+        }
+
+        assertThat(orders.journal()).isEqualTo(a);
+        assertThat(orders.ledBy(orders.leader())).isNull();
+        assertThat(orders.produceVia(orders.leader(), "fork").awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
+        assertThat(orders.leader().broker().status().notReady()).anyMatch(reason -> reason.contains("every journal"));
+        settle();
+        assertThat(orders.produce("3").awaitAcknowledged()).isEqualTo(3);
+        assertThat(orders.consumeAll()).containsExactly("2", "3");
+    }
+
+    @Test
+    void theRecoveredRoutesEpochIsAboveTheOneThatTheStaleRouteGaveMeanwhile() {
+        for (int failover = 0; failover < 5; failover++) {
+            cluster.node(row(b).leader()).restart();
+            cluster.healAndSettle();
+        }
+        Runnable rollBack = cluster.backUpControllers();
+        orders.moveTo(b);
+        assertThat(orders.route().epochShift()).isNegative();
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        var reports = cluster.network().hold(envelope -> envelope.message() instanceof ControlMessage.PieceReport);
+        cluster.nodes().forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(10));
+        int told = clientEpoch();
+
+        reports.deliver();
+        cluster.runUntil(() -> orders.journal() == b, ofSeconds(5));
+
+        assertThat(clientEpoch()).isGreaterThan(told);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void piecesInAJournalThatOnlyLostMetadataKnewAreLostWithIt(boolean hasLeftIt) {
+        write("0");
+        Runnable rollBack = cluster.backUpControllers();
+        int added = cluster.createTopic("other.added", 1, Map.of()).getFirst().journal();
+        cluster.healAndSettle();
+        orders.moveTo(added);
+        write("lost");
+        if (hasLeftIt) {
+            orders.moveTo(c);
+        }
+
+        loseMetadata(rollBack);
+        write("last");
+
+        assertThat(orders.consumeAll()).isEqualTo(hasLeftIt ? List.of("last") : List.of("0", "last"));
+        assertThat(orders.earlierPieces()).noneMatch(piece -> piece.journal() == added);
+    }
+
+    /** A move changes no journal's epoch and makes no topic, which is all else that a store can show. */
+    @Test
+    void aLostRouteIsNoticedThoughNoNodeHasItsBookmark() {
+        write("0");
+        Runnable rollBack = cluster.backUpControllers();
+        orders.moveTo(b);
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.nodes().forEach(SimulatedNode::loseBookmark);
+        rollBack.run();
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(cluster.node(0).broker().status().notReady().getFirst()).contains("metadata has gone back");
+        assertThat(cluster.nodes()).allMatch(node -> orders.ledBy(node) == null);
+        cluster.acceptLossAtController();
+        settle();
+        assertThat(orders.journal()).isEqualTo(b);
+    }
+
+    /** The controllers' machines go back as a whole while all who knew better are down, so nobody can object. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTwoOpenPiecesOnlyTheLaterSurvives(boolean wasOldOneWritten) {
+        write("0");
+        cluster.runFor(ofSeconds(1));
+        Runnable rollBack = cluster.backUpControllers();
+        List<SimulatedDisk> disks = cluster.nodes().subList(0, 3).stream()
+                .map(SimulatedNode::copyDisk)
+                .toList();
+        orders.moveTo(b);
+        write("1");
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        for (int id = 0; id < 3; id++) {
+            cluster.node(id).replaceDisk(disks.get(id));
+            cluster.node(id).start();
+        }
+        cluster.runFor(ofSeconds(15));
+        if (wasOldOneWritten) {
+            write("another 1");
+        }
+
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        assertThat(nodesOf(b)).allMatch(node -> orders.ledBy(node) == null);
+        cluster.acceptLossAtController();
+        settle();
+
+        assertThat(orders.consumeAll()).isEqualTo(wasOldOneWritten ? List.of("1") : List.of("0", "1"));
+    }
+
+    private void loseMetadata(Runnable rollBack) {
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        settle();
+    }
+}
