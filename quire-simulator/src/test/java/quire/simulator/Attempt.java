@@ -31,6 +31,10 @@ public final class Attempt {
     final Content content;
     final NodeProcess via;
     final long sentAt;
+
+    /** The one to which its node had the partition routed. */
+    final int piece;
+
     boolean committed;
 
     @Nullable
@@ -44,6 +48,7 @@ public final class Attempt {
         this.content = content;
         this.via = via;
         this.sentAt = sentAt;
+        this.piece = partition.routeAt(via.node).piece();
     }
 
     /** A header as {@link Batches} draws it, the attempt's number and the text. */

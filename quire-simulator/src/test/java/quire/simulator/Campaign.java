@@ -2,7 +2,9 @@ package quire.simulator;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -18,14 +20,20 @@ public final class Campaign {
 
     private Campaign() {}
 
-    /** Returns the failures by seed, each with the command that replays it. */
-    static SortedMap<Long, String> run(long firstSeed, long lastSeed, int threads, boolean stopAtFirst) {
+    /**
+     * @param failures by seed, each with the command that replays it
+     * @param reached how many schedules got into each situation, and came through
+     */
+    record Result(SortedMap<Long, String> failures, Map<Situation, Integer> reached) {}
+
+    static Result run(long firstSeed, long lastSeed, int threads, boolean stopAtFirst) {
         SortedMap<Long, String> failures = new ConcurrentSkipListMap<>();
+        Map<Situation, Integer> reached = new ConcurrentHashMap<>();
         AtomicLong next = new AtomicLong(firstSeed);
         Runnable work = () -> {
             for (long seed = next.getAndIncrement(); seed <= lastSeed; seed = next.getAndIncrement()) {
                 try {
-                    Schedule.run(seed, null);
+                    Schedule.run(seed, null).reached().forEach(situation -> reached.merge(situation, 1, Integer::sum));
                 } catch (RuntimeException | Error e) {
                     String what = e instanceof AssertionError ? e.getMessage() : e + " at " + origin(e);
                     failures.put(seed, what + "\n    replay: bin/simulate --seed " + seed);
@@ -38,7 +46,7 @@ public final class Campaign {
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
             IntStream.range(0, threads).forEach(_ -> pool.execute(work));
         }
-        return failures;
+        return new Result(failures, reached);
     }
 
     private static String origin(Throwable failure) {
@@ -72,16 +80,21 @@ public final class Campaign {
 
     private static void replay(long seed, boolean messages) {
         long digest = Schedule.run(seed, line -> {
-            if (messages || !Trace.isDetail(line)) {
-                System.out.println(line);
-            }
-        });
+                    if (messages || !Trace.isDetail(line)) {
+                        System.out.println(line);
+                    }
+                })
+                .digest();
         System.out.printf("Schedule %d passed; its digest is %016x.%n", seed, digest);
     }
 
     private static void report(long first, long last, int threads, boolean stopAtFirst) {
         long startNanos = System.nanoTime();
-        SortedMap<Long, String> failures = run(first, last, threads, stopAtFirst);
+        Result result = run(first, last, threads, stopAtFirst);
+        for (Situation situation : Situation.values()) {
+            System.out.printf("%7d  %s%n", result.reached().getOrDefault(situation, 0), situation);
+        }
+        SortedMap<Long, String> failures = result.failures();
         failures.values().stream().limit(FAILURES_SHOWN).forEach(System.out::println);
         System.out.printf(
                 "Seeds %d..%d: %d failed, in %.1f s on %d threads.%n",

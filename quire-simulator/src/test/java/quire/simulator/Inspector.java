@@ -6,12 +6,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.ServingState;
 import quire.model.CommittedBatch;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.OffsetRange;
+import quire.model.SealedPiece;
 import quire.model.Topology;
 import quire.partition.Partition;
 import quire.storage.Replica;
@@ -135,6 +137,41 @@ final class Inspector {
         }
     }
 
+    /** Once the cluster is whole, each leader must be able to read all that its partitions retain in other journals. */
+    void readEarlierPieces() {
+        for (SimulatedPartition partition : List.copyOf(cluster.invariants.moved())) {
+            long[] next = {0};
+            boolean[] waiting = {false};
+            BooleanSupplier hasReadAll = () -> {
+                if (partition.isDeleted() || !partition.keepsPromises()) {
+                    return true;
+                }
+                next[0] = Math.max(next[0], partition.startOffset());
+                if (waiting[0] || !partition.isServed()) {
+                    return false;
+                }
+                long offset = next[0];
+                if (offset >= partition.pieces.firstOffsetOf(partition.route().piece())) {
+                    return true;
+                }
+                waiting[0] = true;
+                partition.readVia(partition.leader(), offset, 1 << 20).whenComplete((texts, failure) -> {
+                    waiting[0] = false;
+                    next[0] = failure == null ? partition.history.offsetAfter(offset, texts.size()) : offset;
+                });
+                return false;
+            };
+            for (long before = -1;
+                    !cluster.world.runUntil(hasReadAll, 10 * World.MILLI, 10 * World.SECOND);
+                    before = next[0]) {
+                if (next[0] == before) {
+                    throw cluster.world.violation(
+                            "offset %d of %s can't be read, though all is healed", before, partition);
+                }
+            }
+        }
+    }
+
     /** What retention or deletion has still to do, if nothing more is written; empty if nothing. */
     Optional<String> backlog() {
         for (SimulatedPartition partition : cluster.partitions()) {
@@ -150,8 +187,37 @@ final class Inspector {
                     && partition.history.awaitsRetention(60 * World.SECOND)) {
                 return Optional.of("retention hasn't trimmed " + partition);
             }
+            if (partition.route().hasMoved() && partition.exists() && strayPieceOf(partition) instanceof String stray) {
+                return Optional.of(stray);
+            }
         }
         return Optional.empty();
+    }
+
+    /** At rest, the journals hold just the pieces that the open one lists, and the oldest of those retains something. */
+    private @Nullable String strayPieceOf(SimulatedPartition partition) {
+        if (!partition.isServed()) {
+            return partition + " isn't served";
+        }
+        List<SealedPiece> listed = partition.earlierPieces();
+        if (!listed.isEmpty() && listed.getFirst().isEmpty()) {
+            return partition + " still lists the empty " + listed.getFirst();
+        }
+        for (int journal : partition.pieces.journals()) {
+            for (SimulatedNode node : cluster.nodes()) {
+                for (Partition held : node.piecesOf(partition, journal)) {
+                    int number = held.piece().number();
+                    boolean isOpen = journal == partition.journal()
+                            && number == partition.route().piece();
+                    if (!isOpen
+                            && listed.stream().noneMatch(row -> row.number() == number && row.journal() == journal)) {
+                        return node + " holds piece " + number + " of " + partition + ", an orphan in journal "
+                                + journal;
+                    }
+                }
+            }
+        }
+        return null;
     }
 
     /** For a cluster at rest: the replicas are identical and complete, and no client is left waiting. */

@@ -78,13 +78,17 @@ final class Invariants {
 
     /** A partition that has never moved has its journal's epoch and leader, which are checked with the row. */
     void onRoutes(Topology before, ChangeSet commit) {
+        int routes = 0;
         for (Change change : commit.changes()) {
             if (change instanceof Change.PutRoute(Route route)) {
                 SimulatedPartition partition = cluster.partition(route.partitionId());
                 moved.add(partition);
                 partition.pieces.onRoute(route, before);
+                routes++;
             }
         }
+        world.reachIf(routes > 1, Situation.SEVERAL_ROUTES_IN_ONE_COMMIT);
+        cluster.moveWatch.onMetadata();
         for (SimulatedPartition partition : moved) {
             if (partition.keepsPromises() && !partition.isDeleted()) {
                 JournalRow row = partition.row();

@@ -47,6 +47,11 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                     boolean isElsewhere = offset < partition.pieces.firstOffsetOf(route.piece());
                     boolean isRetained = offset >= history().startOffset() && offset < end && !partition.isDeleted();
                     boolean isDue = isRetained && (isElsewhere || stillLeads());
+                    world().reachIf(
+                                    isElsewhere && isRetained,
+                                    failure == null
+                                            ? Situation.EARLIER_PIECE_READ
+                                            : Situation.EARLIER_PIECE_OUT_OF_REACH);
                     boolean mayFail = isElsewhere || badDisk || node.hasBadDisk();
                     if (isDue && (failure == null ? batches.isEmpty() : !mayFail)) {
                         throw world().violation("%s can't read offset %d of %s: %s", node, offset, partition, failure);
@@ -127,8 +132,12 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         });
     }
 
+    /** A piece that was dropped during a search looks empty. The front end sees that it is gone, and discards the answer. */
     private boolean isAnswerable() {
-        return partition.keepsPromises() && !partition.isDeleted() && stillLeads();
+        return partition.keepsPromises()
+                && !partition.isDeleted()
+                && stillLeads()
+                && !partition.pieces.isDropped(route.piece());
     }
 
     /** The journal, whether or not the partition has left it since. */

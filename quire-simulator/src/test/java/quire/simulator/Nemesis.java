@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.model.JournalRow;
 import quire.storage.SimulatedDisk;
 
 /**
@@ -18,6 +20,9 @@ final class Nemesis {
     private final List<Runnable> repertoire = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
     private final long meanGap;
+    private final double ambushing;
+    private long nextAmbush;
+    private @Nullable SimulatedNode aimedAt;
     private boolean stopped = true;
 
     Nemesis(SimulatedCluster cluster, Operator operator) {
@@ -51,6 +56,42 @@ final class Nemesis {
                 world.after(world.between(1, 50 * World.MILLI), this::strike);
             }
         });
+        this.ambushing = world.chance(0.2) ? 0 : world.between(10, 300) / 1000.0;
+    }
+
+    /** Strikes just after a step of a move, mostly at the nodes that have to take the next one. */
+    private void ambush(MoveWatch.Progress progress) {
+        if (stopped || world.now() < nextAmbush || !world.chance(ambushing)) {
+            return;
+        }
+        nextAmbush = world.now() + meanGap / 2;
+        long stepTakes = cluster.blueprint.networkMicros + cluster.blueprint.flushMicros;
+        world.after(world.between(1, 2 * stepTakes), () -> {
+            if (!stopped) {
+                world.note(() -> "FAULT aimed at " + progress);
+                world.reach(progress.step().whenStruck);
+                strikeBetween(leaderOf(progress.from()), leaderOf(progress.to()));
+            }
+        });
+    }
+
+    private void strikeBetween(SimulatedNode source, SimulatedNode target) {
+        int dice = world.random.nextInt(10);
+        if (dice < 2) {
+            cluster.network().cut(source, target);
+            endLater(() -> cluster.network().mend(source, target));
+        } else if (dice < 6) {
+            endLater(world.oneOf(List.of(Fault.values())).strike(cluster, world.chance(0.5) ? source : target));
+        } else {
+            aimedAt = world.chance(0.5) ? source : target;
+            strike();
+            aimedAt = null;
+        }
+    }
+
+    private SimulatedNode leaderOf(int journal) {
+        JournalRow row = cluster.topology().journal(journal);
+        return cluster.node(row.hasLeader() ? row.leader() : row.preferredLeader());
     }
 
     private void perhaps(double probability, Runnable kind) {
@@ -62,6 +103,7 @@ final class Nemesis {
     /** Runs the cluster for this long. Faults that haven't ended by then are left for the caller to heal. */
     void rage(long duration) {
         stopped = false;
+        cluster.moveWatch.listen(this::ambush);
         for (long end = world.now() + duration; world.now() < end; ) {
             world.runFor((long) (meanGap * world.random.nextExponential()));
             strike();
@@ -96,7 +138,9 @@ final class Nemesis {
     }
 
     private SimulatedNode victim() {
-        return world.oneOf(cluster.nodes());
+        SimulatedNode node = aimedAt != null ? aimedAt : world.oneOf(cluster.nodes());
+        aimedAt = null;
+        return node;
     }
 
     private void storm() {

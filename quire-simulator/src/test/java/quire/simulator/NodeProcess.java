@@ -114,6 +114,7 @@ final class NodeProcess implements Host {
                 world.note(
                         () -> Trace.DETAIL + Trace.describe(from) + " > " + node.id() + " " + Trace.describe(message));
             }
+            cluster.moveWatch.onMessage(from, message);
             if (message instanceof ControlMessage.ToController request) {
                 onController(voter -> voter.receive(from, request));
                 if (from.node() != node.id()) {

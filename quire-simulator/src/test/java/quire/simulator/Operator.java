@@ -102,7 +102,7 @@ final class Operator {
         submit(new AdminCommand.SetDuty(node.id(), duty));
     }
 
-    private void submit(AdminCommand command) {
+    void submit(AdminCommand command) {
         SimulatedNode node = world.oneOf(cluster.nodes());
         if (node.isRunning()) {
             world.note(() -> "OPERATOR " + command);

@@ -51,6 +51,15 @@ final class PartitionHistory {
         return bytesEver - oldest.bytesAfter() + oldest.bytes().length;
     }
 
+    /** Where a consumer goes on that has read so many batches from an offset. */
+    long offsetAfter(long offset, int batchesRead) {
+        long next = offset;
+        for (int i = 0; i < batchesRead; i++) {
+            next = batches.floorEntry(next).getValue().endOffset();
+        }
+        return next;
+    }
+
     void onBatch(Attempt attempt, byte[] bytes) {
         if (attempt.committed || attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed twice, or though answered with %s", attempt, attempt.result);
@@ -152,6 +161,9 @@ final class PartitionHistory {
             if (!isThere) {
                 throw world.violation("%s was acknowledged, but isn't committed at %d", attempt, result.baseOffset());
             }
+            world.reachIf(
+                    !attempt.committed && result.baseOffset() < partition.pieces.firstOffsetOf(attempt.piece),
+                    Situation.REPEAT_OF_A_BATCH_IN_AN_EARLIER_PIECE);
         }
     }
 

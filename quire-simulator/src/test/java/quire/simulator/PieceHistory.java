@@ -19,7 +19,7 @@ import quire.partition.Partition;
  * side of a move, so only here can the steps be checked against each other.
  */
 final class PieceHistory {
-    enum Stage {
+    private enum Stage {
         /** Its route is committed, and nothing else. */
         AWAITED,
         OPEN,
@@ -35,6 +35,10 @@ final class PieceHistory {
 
         Span(Route route) {
             this.route = route;
+        }
+
+        boolean isAt(int journal, long pieceId) {
+            return route.journal() == journal && route.pieceId() == pieceId;
         }
     }
 
@@ -65,8 +69,8 @@ final class PieceHistory {
         return journals;
     }
 
-    Stage stageOf(int piece) {
-        return spans.get(piece).stage;
+    boolean isDropped(int piece) {
+        return spans.get(piece).stage == Stage.DROPPED;
     }
 
     long firstOffsetOf(int piece) {
@@ -80,7 +84,7 @@ final class PieceHistory {
 
     /** @param before the journals as they were before this commit */
     void onRoute(Route route, Topology before) {
-        journals.add(route.journal());
+        world.reachIf(!journals.add(route.journal()), Situation.RETURN_TO_A_JOURNAL);
         if (!partition.keepsPromises()) {
             return;
         }
@@ -88,12 +92,15 @@ final class PieceHistory {
         if (route.piece() != spans.size() || route.from() != last.route.journal() || last.stage != Stage.OPEN) {
             throw world.violation("%s got %s while piece %d was %s", partition, route, last.route.piece(), last.stage);
         }
+        world.reachIf(history.nextOffset() == 0, Situation.MOVE_OF_AN_UNWRITTEN_PARTITION);
         spans.add(new Span(route));
+        world.reachIf(count() == Piece.MAX_PIECES, Situation.MOST_PIECES_ALLOWED);
         if (count() > Piece.MAX_PIECES) {
             throw world.violation("%s has %d pieces", partition, count());
         }
         clientEpoch = last.route.clientEpoch(before.journal(route.from()).epoch()) + 1;
         leader = JournalRow.NOBODY;
+        partition.cluster.moveWatch.onRoute(partition, route);
     }
 
     /** What the metadata tells clients after a commit. They ignore an epoch that is lower than one they have heard. */
@@ -124,6 +131,7 @@ final class PieceHistory {
             }
             newest.stage = Stage.SEALED;
             newest.endOffset = history.nextOffset();
+            partition.cluster.moveWatch.onSeal(spans.getLast().route);
         }
     }
 
@@ -137,11 +145,18 @@ final class PieceHistory {
         }
         next.stage = Stage.OPEN;
         next.firstOffset = history.nextOffset();
+        world.reachIf(
+                spans.stream().anyMatch(span -> span.stage == Stage.DROPPED && span.isAt(journal, route.pieceId())),
+                Situation.PIECE_ID_REUSED_IN_A_JOURNAL);
         newest = next;
+        partition.cluster.moveWatch.onContinue(partition);
     }
 
     /** Only the open piece moves the start. Up to its own first offset, that takes {@link #onHistoryTrim}. */
     void onTrim(int journal, Payload.Trim trim) {
+        world.reachIf(
+                newest.stage == Stage.SEALED && isNewest(journal, trim.partitionId()),
+                Situation.TRIM_OVERTAKEN_BY_A_SEAL);
         if (isOpen(journal, trim.partitionId()) && trim.startOffset() > newest.firstOffset) {
             history.onTrim(trim.startOffset());
         }
@@ -149,6 +164,7 @@ final class PieceHistory {
 
     void onHistoryTrim(int journal, Payload.HistoryTrim trim) {
         if (isOpen(journal, trim.pieceId())) {
+            world.reach(Situation.EARLIER_PIECE_TRIMMED);
             history.onTrim(trim.remainder().startOffset());
         }
     }
@@ -174,6 +190,7 @@ final class PieceHistory {
             throw world.violation(
                     "journal %d dropped piece %d of %s, which is still needed", journal, span.route.piece(), partition);
         }
+        world.reachIf(!partition.isDeleted(), Situation.EARLIER_PIECE_DROPPED);
         span.stage = Stage.DROPPED;
     }
 
@@ -221,13 +238,13 @@ final class PieceHistory {
     }
 
     private boolean isNewest(int journal, long pieceId) {
-        return newest.route.journal() == journal && newest.route.pieceId() == pieceId;
+        return newest.isAt(journal, pieceId);
     }
 
     /** Ids come round, so it is the latest with this one. */
     private @Nullable Span held(int journal, long pieceId) {
         for (Span span : spans.reversed()) {
-            if (span.route.journal() == journal && span.route.pieceId() == pieceId && span.stage != Stage.AWAITED) {
+            if (span.isAt(journal, pieceId) && span.stage != Stage.AWAITED) {
                 return span.stage == Stage.DROPPED ? null : span;
             }
         }

@@ -12,16 +12,19 @@ class RandomSchedulesTest {
     void threeThousandSchedulesKeepEveryPromise() {
         int threads = Runtime.getRuntime().availableProcessors();
 
-        assertThat(Campaign.run(1, 3000, threads, false).values()).isEmpty();
+        Campaign.Result result = Campaign.run(1, 3000, threads, false);
+
+        assertThat(result.failures().values()).isEmpty();
+        assertThat(result.reached()).containsOnlyKeys(Situation.values());
     }
 
     @Test
     void aSeedGivesTheSameHistoryEveryTimeTracedOrNot() {
         Set<Long> digests = new HashSet<>();
         for (long seed = 1; seed <= 30; seed++) {
-            long digest = Schedule.run(seed, null);
+            long digest = Schedule.run(seed, null).digest();
 
-            assertThat(Schedule.run(seed, _ -> {})).as("seed %d", seed).isEqualTo(digest);
+            assertThat(Schedule.run(seed, _ -> {}).digest()).as("seed %d", seed).isEqualTo(digest);
             assertThat(digests.add(digest)).isTrue();
         }
     }
@@ -42,7 +45,7 @@ class RandomSchedulesTest {
                     .start();
 
             assertThat(replay.inputReader().readAllLines().getLast())
-                    .contains("%016x".formatted(Schedule.run(seed, null)));
+                    .contains("%016x".formatted(Schedule.run(seed, null).digest()));
         }
     }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -32,18 +33,23 @@ final class Schedule {
     private final SimulatedCluster cluster;
     private final World world;
     private final Operator operator;
+    private final @Nullable MoveWorkload moves;
 
     private Schedule(long seed, @Nullable Consumer<String> trace) {
         this.cluster = blueprint(seed).trace(trace).start();
         this.world = cluster.world;
         this.operator = new Operator(cluster);
+        this.moves = world.chance(0.6) ? new MoveWorkload(cluster, operator) : null;
     }
 
-    /** Returns a digest of all that happened, or throws at the first broken promise. */
-    static long run(long seed, @Nullable Consumer<String> trace) {
+    /** @param digest of all that happened */
+    record Result(long digest, Set<Situation> reached) {}
+
+    /** Throws at the first broken promise. */
+    static Result run(long seed, @Nullable Consumer<String> trace) {
         Schedule schedule = new Schedule(seed, trace);
         schedule.run();
-        return schedule.world.digest();
+        return new Result(schedule.world.digest(), schedule.world.reached());
     }
 
     private static Blueprint blueprint(long seed) {
@@ -74,13 +80,18 @@ final class Schedule {
         if (cluster.blueprint.journalsPerNode > 1) {
             strikeWhileBalancing(nemesis, clients);
         }
+        if (moves != null && world.chance(0.04)) {
+            new ShuttlePhase(cluster, moves).run();
+            recover(clients);
+        }
         do {
-            nemesis.rage(world.between(3 * World.SECOND, 20 * World.SECOND));
+            whileMoving(() -> nemesis.rage(world.between(3 * World.SECOND, 20 * World.SECOND)));
             recover(clients);
         } while (world.chance(0.3));
         surviveOneFault(clients);
         clients.stop();
         recover(clients);
+        cluster.inspector.readEarlierPieces();
         cluster.awaitNone(cluster.inspector::backlog, () -> {});
         fallSilent();
         cluster.inspector.audit();
@@ -108,29 +119,53 @@ final class Schedule {
         recover(clients);
     }
 
+    private void whileMoving(Runnable phase) {
+        if (moves == null) {
+            phase.run();
+        } else {
+            moves.start();
+            phase.run();
+            moves.stop();
+        }
+    }
+
     private void recover(Clients clients) {
         world.note(() -> "PHASE all faults end");
         cluster.heal();
         long healedAt = world.now();
         cluster.awaitNone(
-                () -> clients.stalledSince(healedAt).or(operator::unfinished).or(cluster.inspector::unrest),
-                () -> operator.tidyUp(healedAt));
+                () -> clients.stalledSince(healedAt).or(operator::unfinished).or(cluster.inspector::unrest), () -> {
+                    operator.tidyUp(healedAt);
+                    cluster.moveWatch.checkPace(healedAt);
+                });
     }
 
     private void surviveOneFault(Clients clients) {
         Fault fault = world.oneOf(List.of(Fault.values()));
         SimulatedNode node = world.oneOf(cluster.nodes());
+        if (moves != null) {
+            awaitStepOfAMove(moves);
+        }
         world.note(() -> "PHASE one fault: " + fault + " of " + node);
         long deadline = world.now() + RESUME_LIMIT;
         fault.strike(cluster, node);
         // Some faults bite only after a while, so a write that slips in at once proves little.
-        world.runFor(world.between(100 * World.MILLI, 3 * World.SECOND));
+        whileMoving(() -> world.runFor(world.between(100 * World.MILLI, 3 * World.SECOND)));
         awaitWrites(clients, deadline, fault + " of " + node);
         // Nor may a fault that lasts stall them again later, as a replica that kept rejoining would.
         if (world.chance(0.3)) {
-            world.runFor(world.between(World.SECOND, 10 * World.SECOND));
+            whileMoving(() -> world.runFor(world.between(World.SECOND, 10 * World.SECOND)));
             awaitWrites(clients, world.now() + RESUME_LIMIT, "a later moment in the " + fault + " of " + node);
         }
+    }
+
+    /** Or a second, since the cluster may have nowhere to move anything. */
+    private void awaitStepOfAMove(MoveWorkload workload) {
+        MoveWatch.Step step = world.oneOf(List.of(MoveWatch.Step.values()));
+        boolean[] taken = {false};
+        cluster.moveWatch.listen(progress -> taken[0] |= progress.step() == step);
+        workload.ask();
+        world.runUntil(() -> taken[0], World.MILLI / 10, World.SECOND);
     }
 
     private void awaitWrites(Clients clients, long deadline, String since) {

@@ -37,6 +37,7 @@ public final class SimulatedCluster {
     final Invariants invariants;
     final Consensus consensus;
     final Inspector inspector;
+    final MoveWatch moveWatch;
     private final SimulatedNetwork network;
     private Instant wallOrigin = Instant.parse("2027-01-01T00:00:00Z");
     private final List<SimulatedNode> nodes = new ArrayList<>();
@@ -53,6 +54,7 @@ public final class SimulatedCluster {
         this.network = new SimulatedNetwork(this);
         this.consensus = new Consensus(this);
         this.inspector = new Inspector(this);
+        this.moveWatch = new MoveWatch(this);
         for (int i = 0; i < blueprint.nodes; i++) {
             addNode();
         }

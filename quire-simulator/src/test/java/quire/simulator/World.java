@@ -1,8 +1,10 @@
 package quire.simulator;
 
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -25,6 +27,7 @@ final class World {
     private final long seed;
     private final @Nullable Consumer<String> trace;
     private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final Set<Situation> reached = EnumSet.noneOf(Situation.class);
     private long now;
     private long sequence;
     private long digest;
@@ -93,6 +96,20 @@ final class World {
     /** Differs between two runs that differ in any event's time or any message's bytes. */
     long digest() {
         return digest;
+    }
+
+    void reach(Situation situation) {
+        reached.add(situation);
+    }
+
+    void reachIf(boolean condition, Situation situation) {
+        if (condition) {
+            reach(situation);
+        }
+    }
+
+    Set<Situation> reached() {
+        return reached;
     }
 
     void note(Supplier<String> text) {

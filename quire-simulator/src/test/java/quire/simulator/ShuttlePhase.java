@@ -1,0 +1,101 @@
+package quire.simulator;
+
+import java.util.List;
+import java.util.Map;
+import quire.model.Piece;
+import quire.model.Topic;
+import quire.storage.SimulatedDisk;
+
+/**
+ * Moves one partition as fast as it will go, until it has all the pieces that it may, or their ids have come round. One
+ * node falls behind meanwhile, so that it meets both pieces of one id.
+ */
+final class ShuttlePhase {
+    /** How many pieces there are before an id is used again. */
+    private static final int IDS = 127;
+
+    private static final long LIMIT = 60 * World.SECOND;
+
+    private enum Ending {
+        /** Its messages soon expire, so nothing stops it. */
+        IDS_COME_ROUND,
+        /** It keeps them all. */
+        CAP,
+        /** It keeps them all, but only its first few pieces have any. The others are dropped, until an id is still in use. */
+        ID_IN_USE
+    }
+
+    private final SimulatedCluster cluster;
+    private final World world;
+    private final MoveWorkload moves;
+    private final Ending ending;
+    private final SimulatedPartition partition;
+
+    ShuttlePhase(SimulatedCluster cluster, MoveWorkload moves) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.moves = moves;
+        this.ending = world.chance(0.5) ? Ending.IDS_COME_ROUND : world.oneOf(List.of(Ending.values()));
+        Map<String, String> settings = ending == Ending.IDS_COME_ROUND ? Map.of(Topic.RETENTION_MS, "300") : Map.of();
+        this.partition = cluster.createTopic("shuttle", 2, settings).getFirst();
+    }
+
+    void run() {
+        world.note(() -> "PHASE one partition moves again and again: " + ending);
+        moveOnTo(world.random.nextInt(2, 15));
+        SimulatedNode laggard = world.oneOf(cluster.nodes());
+        SimulatedDisk oldDisk = laggard.copyDisk();
+        if (world.chance(0.3)) {
+            cluster.network().holdMetadataFor(laggard);
+            world.after(world.between(World.SECOND, 10 * World.SECOND), cluster.network()::heal);
+        }
+        moveOnTo(50);
+        if (world.chance(0.5)) {
+            world.oneOf(cluster.nodes()).restart();
+        }
+        moveOnTo(ending == Ending.IDS_COME_ROUND ? IDS + world.random.nextInt(15) : IDS);
+        for (int more = 0; more < 5; more++) {
+            step();
+        }
+        if (world.chance(0.7)) {
+            laggard.replaceDisk(oldDisk);
+            laggard.start();
+            world.reachIf(holdsReusedId(laggard), Situation.OLD_DISK_HOLDS_A_REUSED_ID);
+        } else {
+            cluster.nodes().forEach(SimulatedNode::losePower);
+        }
+    }
+
+    private void moveOnTo(int piece) {
+        long deadline = world.now() + LIMIT;
+        while (partition.route().piece() < piece && !isAtCap()) {
+            if (world.now() > deadline) {
+                throw world.violation(
+                        "%s got no further than %s; %s", partition, partition.route(), cluster.describe());
+            }
+            step();
+        }
+    }
+
+    private boolean isAtCap() {
+        return ending == Ending.CAP && partition.pieces.count() == Piece.MAX_PIECES;
+    }
+
+    private void step() {
+        int piece = partition.route().piece();
+        if (ending != Ending.ID_IN_USE || piece < 5) {
+            partition.claimants().forEach(node -> partition.produceVia(node, "piece " + piece));
+        }
+        moves.askFor(partition);
+        world.runUntil(() -> partition.route().piece() > piece && partition.isServed(), World.MILLI, 200 * World.MILLI);
+    }
+
+    private boolean holdsReusedId(SimulatedNode laggard) {
+        return partition.pieces.journals().stream()
+                .anyMatch(journal -> laggard.piecesOf(partition, journal).stream()
+                        .anyMatch(old -> cluster.nodes().stream()
+                                .flatMap(node -> node.piecesOf(partition, journal).stream())
+                                .anyMatch(now -> now.id() == old.id()
+                                        && now.piece().number() > old.piece().number())));
+    }
+}
