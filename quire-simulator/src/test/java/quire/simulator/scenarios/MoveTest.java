@@ -9,6 +9,8 @@ import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
+import quire.protocol.ControlMessage;
+import quire.protocol.MoveMessage;
 import quire.protocol.ReplicationMessage;
 import quire.simulator.Attempt;
 import quire.simulator.Attempt.Content;
@@ -113,6 +115,22 @@ class MoveTest {
         oldLeader.kill();
 
         assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
+    }
+
+    @Test
+    void onceTheyHaveTheRouteTheTwoJournalsNeedNoController() {
+        orders.produce("paid").awaitAcknowledged();
+        var lost = cluster.network().hold(envelope -> envelope.message() instanceof MoveMessage.Handoffs);
+        orders.routeTo(elsewhere.id());
+        cluster.runFor(ofMillis(20));
+        assertThat(orders.isServed()).isFalse();
+
+        cluster.network().hold(envelope -> envelope.message() instanceof ControlMessage);
+        lost.close();
+        long version = cluster.metadataVersion();
+
+        assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
+        assertThat(cluster.metadataVersion()).isEqualTo(version);
     }
 
     private int clientEpoch() {
