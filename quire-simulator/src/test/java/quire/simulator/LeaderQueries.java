@@ -132,12 +132,8 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         });
     }
 
-    /** A piece that was dropped during a search looks empty. The front end sees that it is gone, and discards the answer. */
     private boolean isAnswerable() {
-        return partition.keepsPromises()
-                && !partition.isDeleted()
-                && stillLeads()
-                && !partition.pieces.isDropped(route.piece());
+        return partition.keepsPromises() && !partition.isDeleted() && stillLeads();
     }
 
     /** The journal, whether or not the partition has left it since. */

@@ -69,10 +69,6 @@ final class PieceHistory {
         return journals;
     }
 
-    boolean isDropped(int piece) {
-        return spans.get(piece).stage == Stage.DROPPED;
-    }
-
     long firstOffsetOf(int piece) {
         return spans.get(piece).firstOffset;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static quire.broker.history.ReadScheduler.READ_COST;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -61,7 +62,7 @@ public final class PartitionReads {
             });
             var result = unlessTrimmed(noted, pieceId, offset, () -> completedFuture(List.of()));
             result.whenComplete((_, _) -> read.cancel(false));
-            return result;
+            return unlessDropped(pieceId, () -> result);
         }
         long retained = replica.state().partition(pieceId) instanceof Partition held ? held.retainedBytes() : 0;
         return backlogReads.fetch(
@@ -84,14 +85,19 @@ public final class PartitionReads {
     }
 
     CompletableFuture<Optional<BatchInfo>> findTimestamp(String tenant, long pieceId, long offset, long timestamp) {
+        return unlessDropped(pieceId, () -> searchByTime(tenant, pieceId, offset, timestamp));
+    }
+
+    private CompletableFuture<Optional<BatchInfo>> searchByTime(
+            String tenant, long pieceId, long offset, long timestamp) {
         for (SealedPiece row : earlierPieces(pieceId)) {
             long from = Math.max(offset, row.startOffset());
             if (from < row.endOffset() && row.maxTimestamp() >= timestamp) {
                 var search = history.findTimestamp(tenant, pieceId, row, from, timestamp)
                         .thenCompose(found -> found.isPresent()
                                 ? completedFuture(found)
-                                : findTimestamp(tenant, pieceId, row.endOffset(), timestamp));
-                return unlessTrimmed(search, pieceId, from, () -> findTimestamp(tenant, pieceId, offset, timestamp));
+                                : searchByTime(tenant, pieceId, row.endOffset(), timestamp));
+                return unlessTrimmed(search, pieceId, from, () -> searchByTime(tenant, pieceId, offset, timestamp));
             }
         }
         return backlogReads.submit(
@@ -102,6 +108,10 @@ public final class PartitionReads {
 
     /** @param presentEpoch the one that clients see now */
     CompletableFuture<EpochEnd> findEpochEnd(String tenant, long pieceId, int epoch, int presentEpoch) {
+        return unlessDropped(pieceId, () -> searchByEpoch(tenant, pieceId, epoch, presentEpoch));
+    }
+
+    private CompletableFuture<EpochEnd> searchByEpoch(String tenant, long pieceId, int epoch, int presentEpoch) {
         // The end is read first, so that no batch before it can be of a later epoch than the partition shows.
         long end = replica.state().nextOffset(pieceId);
         Partition held = replica.state().partition(pieceId);
@@ -127,7 +137,7 @@ public final class PartitionReads {
                         history.findEpochEnd(tenant, pieceId, row, epoch),
                         pieceId,
                         row.startOffset(),
-                        () -> findEpochEnd(tenant, pieceId, epoch, presentEpoch));
+                        () -> searchByEpoch(tenant, pieceId, epoch, presentEpoch));
             }
             before = row;
         }
@@ -138,6 +148,18 @@ public final class PartitionReads {
         return PieceLookups.freshEpochEnd(replica, pieceId, epoch) instanceof EpochEnd fresh
                 ? completedFuture(fresh)
                 : backlogReads.submit(tenant, READ_COST, () -> PieceLookups.searchEpochEnd(replica, pieceId, epoch));
+    }
+
+    /** The partition may move on during a search, and this piece be dropped. All would then seem to have been trimmed. */
+    private <T> CompletableFuture<T> unlessDropped(long pieceId, Supplier<CompletableFuture<T>> search) {
+        Partition held = replica.state().partition(pieceId);
+        CompletableFuture<T> asked = search.get();
+        CompletableFuture<T> result = asked.thenCompose(answer ->
+                held != null && held.piece().sealed() && replica.state().partition(pieceId) != held
+                        ? failedFuture(new IOException("the partition has moved on"))
+                        : completedFuture(answer));
+        result.whenComplete((_, _) -> asked.cancel(false));
+        return result;
     }
 
     /** An earlier piece's replicas refuse what has been trimmed or deleted since they were asked, and that is no failure. */
