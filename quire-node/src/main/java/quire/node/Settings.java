@@ -114,7 +114,7 @@ public final class Settings {
                     16 << 20,
                     64 << 10,
                     64 << 20,
-                    "What this node's busy tenants share of data appended but not yet committed; one tenant or journal takes half at most. It uses less where more would only delay commits. Raise it where nodes are far apart."));
+                    "What busy tenants share of data appended but not yet committed, once for this node's hot journals and once for its others; one tenant or journal takes half at most. It uses less where more would only delay commits. Raise it where nodes are far apart."));
 
     public static final Setting<Long> DISK_MAX_BYTES = define(
             Setting.number(

@@ -14,7 +14,7 @@ final class SendBudget {
     private static final double LONGEST_BACKLOG_NANOS = 800e6;
 
     private static final long PROBE_NANOS = 2_500_000;
-    private static final long RELAXED_PROBE_NANOS = 25_000_000;
+    private static final long RELAXED_PROBE_NANOS = 50_000_000;
 
     /** One connection's bytes. */
     static final class Flow {
