@@ -7,8 +7,11 @@ package quire.peer.shaping;
 final class PacingRate {
     private static final double SECOND = 1e9;
 
-    /** What may go at once, as time at the rate. It makes up for a late timer. */
-    private static final double BURST_SECONDS = 0.002;
+    /** What may go at once is two steps' worth, which makes up for a late timer. A busy engine's steps are longer. */
+    private static final double SHORTEST_STEP_SECONDS = 0.001;
+
+    private static final double LONGEST_STEP_SECONDS = 0.02;
+    private static final int STEPS_REMEMBERED = 16;
 
     private static final double FIRST_RATE = 25e6;
     private static final double LEAST_RATE = 500e3;
@@ -16,6 +19,9 @@ final class PacingRate {
     private static final double CUT = 0.94;
     private static final double STEEPEST_CUT = 0.5;
     private static final double EMPHATIC_QUEUE_NANOS = 15e6;
+    private static final double TRICKLE = 0.25;
+
+    /** More than {@link #CUT}, or one cut after another would pass for the same rate. */
     private static final double SAME_RATE = 0.95;
 
     private static final int MOST_FRUITLESS_CUTS = 8;
@@ -28,19 +34,21 @@ final class PacingRate {
     private static final double SLOW_SECONDS = 0.6;
     private static final double SECONDS_TO_DOUBLE_GROWTH = 0.15;
     private static final long LONGEST_PAUSE_NANOS = 250_000_000;
+    private static final double UNTESTED_WEIGHT = 0.1;
     private static final double LONG_AGO_SECONDS = 10;
 
     private final QueueDetector queue;
     private final SendHistory history = new SendHistory();
     private double bytesPerSecond = FIRST_RATE;
-    private double credit = FIRST_RATE * BURST_SECONDS;
+    private double credit = 2 * FIRST_RATE * SHORTEST_STEP_SECONDS;
+    private double stepSeconds = SHORTEST_STEP_SECONDS;
     private boolean isHoldingBack;
     private long updatedNanos;
     private int fruitlessCuts;
     private double rateBeforeCuts;
     private double carriedPerSecond;
 
-    /** Counts only the time in which the rate was put to the test. */
+    /** Mostly counts the time in which the rate was put to the test. */
     private double secondsSinceCut = LONG_AGO_SECONDS;
 
     PacingRate(long nowNanos) {
@@ -57,12 +65,19 @@ final class PacingRate {
     long refill(long nowNanos) {
         double seconds = (nowNanos - updatedNanos) / SECOND;
         updatedNanos = nowNanos;
-        if (queue.hasFoundQueue()) {
-            slowDown(nowNanos);
-        } else if (isHoldingBack && queue.isClear()) {
-            speedUp(seconds);
+        // A step that came very late has shown nothing about the path.
+        double testedSeconds = Math.clamp(seconds, 0, LONGEST_STEP_SECONDS);
+        if (isHoldingBack) {
+            stepSeconds += (Math.max(SHORTEST_STEP_SECONDS, testedSeconds) - stepSeconds) / STEPS_REMEMBERED;
+        } else {
+            secondsSinceCut += seconds * UNTESTED_WEIGHT;
         }
-        credit = Math.min(credit + bytesPerSecond * seconds, bytesPerSecond * BURST_SECONDS);
+        if (queue.hasFoundQueue()) {
+            onQueue(nowNanos);
+        } else if (isHoldingBack && queue.isClear()) {
+            speedUp(testedSeconds);
+        }
+        credit = Math.min(credit + bytesPerSecond * seconds, 2 * bytesPerSecond * stepSeconds);
         return Math.max(0, (long) credit);
     }
 
@@ -74,16 +89,23 @@ final class PacingRate {
     }
 
     private void speedUp(double seconds) {
-        // A turn that came very late has shown nothing about the path.
-        double tested = Math.min(seconds, 0.02);
-        secondsSinceCut += tested;
+        secondsSinceCut += seconds;
         double overdueSeconds = Math.max(0, secondsSinceCut - SLOW_SECONDS);
         double growth = Math.min(FAST_GROWTH, SLOW_GROWTH * Math.pow(2, overdueSeconds / SECONDS_TO_DOUBLE_GROWTH));
-        bytesPerSecond = Math.min(MOST_RATE, bytesPerSecond * (1 + growth * tested));
+        bytesPerSecond = Math.min(MOST_RATE, bytesPerSecond * (1 + growth * seconds));
     }
 
-    private void slowDown(long nowNanos) {
+    private void onQueue(long nowNanos) {
         long queueNanos = queue.queueNanos(nowNanos);
+        if (queueNanos < EMPHATIC_QUEUE_NANOS && queue.carriedPerSecond() < bytesPerSecond * TRICKLE) {
+            // Or noise would wear down the rate of a link that is nearly idle, and its next load would find it low.
+            queue.ignoreUntil(nowNanos);
+        } else {
+            slowDown(queueNanos, nowNanos);
+        }
+    }
+
+    private void slowDown(long queueNanos, long nowNanos) {
         // A short queue can't have come from going far too fast, whatever a few probes say.
         double steepestCut = Math.max(STEEPEST_CUT, 1 - queueNanos / EMPHATIC_QUEUE_NANOS / 2);
         double carried = Math.clamp(queue.carriedPerSecond(), bytesPerSecond * steepestCut, bytesPerSecond);
@@ -112,6 +134,10 @@ final class PacingRate {
         carriedPerSecond = 0;
         secondsSinceCut = LONG_AGO_SECONDS;
         queue.ignoreUntil(nowNanos + GIVING_UP_NANOS);
+    }
+
+    boolean isTooNoisy() {
+        return queue.isTooNoisy();
     }
 
     /** Whether a decision is near, for which it needs frequent probes. */

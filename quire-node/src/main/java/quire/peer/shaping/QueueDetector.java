@@ -51,7 +51,7 @@ final class QueueDetector {
         long changeNanos = isRestarted ? 0 : sample.queueNanos() - last.queueNanos();
         fallingPart += ((changeNanos < -FALL_NANOS ? 1 : 0) - fallingPart) / PROBES_REMEMBERED;
         rises = changeNanos >= RISE_NANOS ? rises + 1 : 0;
-        if (isExplained || sample.queueNanos() <= TOLERATED_NANOS * Math.sqrt(doubt()) || doubt() > HOPELESS_DOUBT) {
+        if (isExplained || sample.queueNanos() <= TOLERATED_NANOS * Math.sqrt(doubt()) || isTooNoisy()) {
             lateProbes = 0;
         } else if (lateProbes++ == 0) {
             firstLate = sample;
@@ -67,6 +67,10 @@ final class QueueDetector {
     /** Multiplies the evidence that it asks for. */
     private double doubt() {
         return Math.pow(2, DOUBLINGS_IF_ALL_FALL * fallingPart);
+    }
+
+    boolean isTooNoisy() {
+        return doubt() > HOPELESS_DOUBT;
     }
 
     boolean hasFoundQueue() {

@@ -60,12 +60,17 @@ final class SendBudget {
         long elsewhereNanos = delays.leastQueueBeside(node, sentNanos);
         // With nothing to compare it with, it could be either's.
         boolean isAlone = elsewhereNanos == PathDelays.UNKNOWN;
-        sharedRate.observe(sentNanos, isAlone ? queueNanos : Math.min(queueNanos, elsewhereNanos), false);
+        sharedRate.observe(sentNanos, isAlone ? queueNanos : Math.min(queueNanos, elsewhereNanos), areAllTooNoisy());
         for (Flow flow : flows) {
             if (flow.node == node) {
                 flow.rate.observe(sentNanos, queueNanos, elsewhereNanos > QueueDetector.TOLERATED_NANOS);
             }
         }
+    }
+
+    /** The least of several noisy delays looks steady, so the shared rate can't tell this for itself. */
+    private boolean areAllTooNoisy() {
+        return !waiting.isEmpty() && waiting.stream().allMatch(flow -> flow.rate.isTooNoisy());
     }
 
     /** A process that has started again may have another clock. */

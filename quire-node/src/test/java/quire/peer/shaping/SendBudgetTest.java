@@ -47,6 +47,7 @@ class SendBudgetTest {
     private final long[] lastReadNanos = new long[3];
     private List<Bottleneck> paths = List.of();
     private long nowNanos;
+    private int turnMillis = 1;
 
     /** When the receiver reads a probe that has reached its machine. */
     private LongUnaryOperator reading = arrived -> arrived + random.nextLong(MILLI);
@@ -129,6 +130,40 @@ class SendBudgetTest {
         assertThat(run(20).megabytesPerSecond()[0]).isGreaterThan(30);
     }
 
+    @Test
+    void aPathThatGrowsLongerIsNotTakenForAFullOne() {
+        shareOneLink(1000);
+        run(3);
+
+        reading = arrived -> arrived + 20 * MILLI;
+
+        assertThat(run(10).megabytesPerSecond()[0]).isGreaterThan(45);
+    }
+
+    @Test
+    void noiseBesideATrickleLeavesTheRateReadyForTheNextLoad() {
+        shareOneLink(10_000);
+        IntToLongFunction flood = demand;
+        run(3);
+        demand = _ -> nowNanos % (5 * MILLI) == 0 ? 2000 : 0;
+        reading = arrived -> arrived + (arrived / (100 * MILLI) % 2 == 0 ? 0 : 5 * MILLI);
+        run(60);
+
+        demand = flood;
+        reading = arrived -> arrived;
+
+        assertThat(run(1).part()).isGreaterThan(0.8);
+    }
+
+    @Test
+    void anEngineWithLongTurnsStillFillsTheLink() {
+        shareOneLink(1000);
+        turnMillis = 8;
+        run(3);
+
+        assertThat(run(20).part()).isGreaterThan(0.85);
+    }
+
     private void shareOneLink(int megabits) {
         var link = new Bottleneck(megabits);
         paths = List.of(link, link, link);
@@ -146,7 +181,7 @@ class SendBudgetTest {
             }
             flows.forEach(flow -> flow.waitingBytes += demand.applyAsLong(flow.node));
             queues.add(paths.getFirst().queueNanos(nowNanos));
-            if (flows.stream().allMatch(flow -> flow.waitingBytes == 0)) {
+            if (step % turnMillis != 0 || flows.stream().allMatch(flow -> flow.waitingBytes == 0)) {
                 continue;
             }
             budget.grant(nowNanos);
