@@ -16,6 +16,20 @@ tests:
               summary: "Journals that take no writes: 1. `quire status` says whom they wait for."
               runbook: A journal waits
 
+  - name: a move that is held up by a failover pages nobody, but one that stays stuck does
+    interval: 15s
+    input_series:
+      - {series: 'quire_partition_moves_stuck{instance="a"}', values: 0 1 0 0 0 2 2 2 2}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: QuirePartitionsStuck, exp_alerts: []}
+      - eval_time: 2m
+        alertname: QuirePartitionsStuck
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "Partitions that are stuck between two journals: 2. `quire status` names them."
+              runbook: A partition is stuck between journals
+
   - name: there is no controller even when none is left to say so
     interval: 15s
     input_series:

@@ -11,6 +11,14 @@ groups:
           summary: "Journals that take no writes: {{ $value }}. `quire status` says whom they wait for."
           runbook: A journal waits
 
+      - alert: QuirePartitionsStuck
+        expr: sum(quire_partition_moves_stuck) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Partitions that are stuck between two journals: {{ $value }}. `quire status` names them."
+          runbook: A partition is stuck between journals
+
       - alert: QuireNoController
         expr: (sum(quire_controller_leading) or vector(0)) == 0
         for: 30s

@@ -58,7 +58,7 @@ final class TopicMoveCommand implements Runnable {
         if (moving.isEmpty()) {
             return "Nothing to move: already in " + target + ".";
         }
-        var table = new Table("PARTITION", "FROM-JOURNAL", "FROM-LEADER", "PIECES-LEFT", "BYTES-LEFT");
+        var table = new Table("PARTITION", "FROM-JOURNAL", "FROM-LEADER", "PIECES", "RETAINED");
         moving.forEach(each -> table.row(
                 each.partition(),
                 each.fromJournal(),

@@ -1,5 +1,12 @@
 package quire.system.operations;
 
+import java.util.List;
+import java.time.Duration;
+import quire.model.Piece;
+import quire.model.JournalKind;
+import quire.model.Address;
+import quire.http.Access;
+import quire.http.ApiClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +78,29 @@ class TopicCommandsTest {
         Result refused = CLUSTER.quire("topic", "move", "acme.moved", "--journal", "9999", "--dry-run");
         assertThat(refused.exitCode()).isEqualTo(1);
         assertThat(refused.err()).hasLineCount(1).contains("there is no journal 9999");
+    }
+
+    @Test
+    void aPartitionWithTheMostPiecesAllowedIsNotMoved() throws Exception {
+        CLUSTER.createTopic("acme.restless", 1);
+        var api = new ApiClient(new Address(CLUSTER.node(1).host(), CLUSTER.node(1).port()), Duration.ofSeconds(30), Access.OPEN);
+        int home = api.pieces("acme.restless").partitions().getFirst().journal();
+        int away = api.cluster().journals().stream()
+                .filter(journal -> journal.kind() == JournalKind.QUIET && journal.id() != home)
+                .findFirst()
+                .orElseThrow()
+                .id();
+        Map<String, Object> settings = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "linger.ms", 0, "retry.backoff.ms", 1);
+        try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int move = 1; move < Piece.MAX_PIECES; move++) {
+                producer.send(new ProducerRecord<>("acme.restless", new byte[1])).get();
+                api.move("acme.restless", List.of(), move % 2 == 1 ? away : home, null, false);
+            }
+        }
+
+        Result refused = CLUSTER.quire("topic", "move", "acme.restless", "--journal", Integer.toString(home));
+        assertThat(refused.exitCode()).isEqualTo(1);
+        assertThat(refused.err()).contains("partition 0 already has 64 pieces");
     }
 
     private static JsonNode json(String... arguments) throws IOException {
