@@ -34,6 +34,9 @@ We considered serving a consumer whose epoch is one move behind, so that a move 
 stale epoch is fenced in Kafka, and the detour now costs under 10 ms at the median. We also considered cutting short the polls of a topic's other
 partitions when one arrives, which might help clients that validate nothing. It would visit every partition of the topic at each move, so it wasn't built.
 
+Between two journals of one node, in 15 moves on a quieter machine, no write was refused, none with `acks=0` was lost, and the worst write and
+read took 22 and 26 ms. An earlier run seemed to show losses there, but journals' leaders had changed during it, so its moves had crossed nodes.
+
 ## What is left of the worst cases
 
 Besides the machine's hiccups, two or three moves in thirty, in some runs, gave the idempotent producer `OUT_OF_ORDER_SEQUENCE_NUMBER`, and so its 100 ms of back-off.

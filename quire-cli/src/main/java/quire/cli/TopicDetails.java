@@ -19,6 +19,9 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.jspecify.annotations.Nullable;
 import quire.http.ApiException;
 import quire.http.PiecesReport;
+import quire.model.Login;
+import quire.model.Tenant;
+import quire.security.ClientLogin;
 
 /** What {@code quire topic describe} shows. */
 record TopicDetails(String topic, String id, SortedMap<String, String> settings, List<Partition> partitions) {
@@ -102,9 +105,13 @@ record TopicDetails(String topic, String id, SortedMap<String, String> settings,
         return any ? "\n\nThe pieces of partitions that have moved, oldest first:\n" + table : "";
     }
 
-    /** A tenant may describe its topics too, and may be able to reach nothing but the Kafka port. */
+    /** The rest of the description needs only the Kafka port. A tenant's question would be refused, and audited. */
     private static List<PiecesReport.Partition> placement(ClusterApi api, String topic) {
         try {
+            if (api.bootstrap.access().login() instanceof ClientLogin login
+                    && !Login.tenantOf(login.name()).equals(Tenant.OPERATOR)) {
+                return List.of();
+            }
             return api.call(node -> node.pieces(topic)).partitions();
         } catch (CommandFailure | ApiException _) {
             return List.of();

@@ -9,6 +9,7 @@ import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -16,6 +17,8 @@ import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartiti
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -23,6 +26,9 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Change;
 import quire.model.Route;
 import quire.model.Topic;
 
@@ -148,6 +154,28 @@ class MovingPartitionTest {
         assertThat(Errors.forCode(listed().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
         var fetched = partitions(consumer.call(fetch(topic, 7), FetchResponseData.class));
         assertThat(Errors.forCode(fetched.getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aTopicThatIsDeletedHalfwayThroughMetadataIsNotShownBackWhereItWasBorn(int readThatDeletes) {
+        node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));
+        var reads = new AtomicInteger();
+        node.broker.beforeMetadataIsRead = () -> {
+            if (reads.incrementAndGet() == readThatDeletes) {
+                node.broker.change(new Change.RemoveTopic(topic.number()));
+            }
+        };
+
+        var request = new MetadataRequestData()
+                .setAllowAutoTopicCreation(false)
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(ORDERS)));
+        var described =
+                consumer.call(request, MetadataResponseData.class).topics().find(ORDERS);
+
+        assertThat(described.partitions())
+                .filteredOn("partitionIndex", 0)
+                .allMatch(partition -> partition.leaderEpoch() == 2);
     }
 
     private static ListOffsetsRequestData latestOffset() {

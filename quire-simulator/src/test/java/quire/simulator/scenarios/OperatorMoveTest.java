@@ -19,7 +19,8 @@ import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedPartition;
 
 class OperatorMoveTest {
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(6).journalsPerNode(2).start();
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(6).journalsPerNode(2).start();
     private final SimulatedPartition orders = cluster.createPartition("acme.orders");
     private final int home = orders.journal();
     private final JournalRow target;
@@ -28,7 +29,8 @@ class OperatorMoveTest {
         cluster.createTopic("other.wide", 100, Map.of());
         cluster.healAndSettle();
         target = cluster.topology().journals().stream()
-                .filter(row -> row.kind() == JournalKind.QUIET && row.leader() != orders.leader().id())
+                .filter(row -> row.kind() == JournalKind.QUIET
+                        && row.leader() != orders.leader().id())
                 .findFirst()
                 .orElseThrow();
     }

@@ -2,12 +2,11 @@ package quire.system.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import quire.http.Access;
 import quire.http.ApiClient;
+import quire.http.MoveReport;
 import quire.model.Address;
 import quire.system.Await;
 import quire.system.TestCluster;
@@ -104,15 +104,17 @@ class MovingPartitionsTest {
         }
     }
 
+    /** The cluster moves partitions and leaders too, so it looks afresh each time. It asks again if a journal isn't fit. */
     private static void moveToNextNode(String topic) {
-        int next = CLUSTER.leaderOf(topic, 0).id() % CLUSTER.nodes().size() + 1;
-        var address = new Address(CLUSTER.node(next).host(), CLUSTER.node(next).port());
-        try {
-            new ApiClient(address, PATIENCE, Access.OPEN).move(topic, List.of(), null, next, false);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        Await.until(
-                "the move is known", PATIENCE, () -> CLUSTER.leaderOf(topic, 0).id() == next);
+        var api = new ApiClient(
+                new Address(CLUSTER.node(1).host(), CLUSTER.node(1).port()), PATIENCE, Access.OPEN);
+        Await.until(topic + " has moved", PATIENCE, () -> {
+            int journal = api.pieces(topic).partitions().getFirst().journal();
+            int leader =
+                    Objects.requireNonNull(api.cluster().journals().get(journal).leader());
+            MoveReport report =
+                    api.move(topic, List.of(), null, leader % CLUSTER.nodes().size() + 1, false);
+            return report.journal() != journal;
+        });
     }
 }

@@ -1,18 +1,13 @@
 package quire.system.operations;
 
-import java.util.List;
-import java.time.Duration;
-import quire.model.Piece;
-import quire.model.JournalKind;
-import quire.model.Address;
-import quire.http.Access;
-import quire.http.ApiClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -20,6 +15,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.http.Access;
+import quire.http.ApiClient;
+import quire.model.Address;
+import quire.model.JournalKind;
+import quire.model.Piece;
 import quire.system.Processes.Result;
 import quire.system.TestCluster;
 
@@ -70,7 +70,7 @@ class TopicCommandsTest {
 
         JsonNode after = json("topic", "describe", "acme.moved");
         assertThat(after.at("/partitions/0/moves").asText()).isEqualTo("0");
-        assertThat(after.at("/partitions/1/leader").asText()).isEqualTo(node);
+        assertThat(after.at("/partitions/1/journal").asText()).isEqualTo(to);
         assertThat(after.at("/partitions/1/pieces"))
                 .extracting(
                         piece -> piece.get("journal") + ": " + piece.get("startOffset") + "-" + piece.get("endOffset"))
@@ -83,17 +83,20 @@ class TopicCommandsTest {
     @Test
     void aPartitionWithTheMostPiecesAllowedIsNotMoved() throws Exception {
         CLUSTER.createTopic("acme.restless", 1);
-        var api = new ApiClient(new Address(CLUSTER.node(1).host(), CLUSTER.node(1).port()), Duration.ofSeconds(30), Access.OPEN);
+        var api = new ApiClient(
+                new Address(CLUSTER.node(1).host(), CLUSTER.node(1).port()), Duration.ofSeconds(30), Access.OPEN);
         int home = api.pieces("acme.restless").partitions().getFirst().journal();
         int away = api.cluster().journals().stream()
                 .filter(journal -> journal.kind() == JournalKind.QUIET && journal.id() != home)
                 .findFirst()
                 .orElseThrow()
                 .id();
-        Map<String, Object> settings = Map.of("bootstrap.servers", CLUSTER.bootstrap(), "linger.ms", 0, "retry.backoff.ms", 1);
+        Map<String, Object> settings =
+                Map.of("bootstrap.servers", CLUSTER.bootstrap(), "linger.ms", 0, "retry.backoff.ms", 1);
         try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
             for (int move = 1; move < Piece.MAX_PIECES; move++) {
-                producer.send(new ProducerRecord<>("acme.restless", new byte[1])).get();
+                producer.send(new ProducerRecord<>("acme.restless", new byte[1]))
+                        .get();
                 api.move("acme.restless", List.of(), move % 2 == 1 ? away : home, null, false);
             }
         }
