@@ -4,7 +4,7 @@ The aim was that a moving partition's writes stall for at most 100 ms with the J
 
 ## How it was measured
 
-Three nodes shared a 32-core machine with other work (load average 20 to 32), while `quire bench` sent 15,000 verified messages a
+Three nodes shared a 32-core machine with other work (load average 20 to 43), while `quire bench` sent 15,000 verified messages a
 second to 2,000 other partitions. A stock Java producer with default settings sent about 1,000 numbered messages a second to one
 partition, which `quire topic move` sent to the next node about once a second. For each move we took the longest time from `send`
 to the acknowledgement, and to the consumer. That includes the producer's linger and the machine's own hiccups: the bench's partitions,
@@ -13,12 +13,12 @@ moves, as the median and the worst in ms.
 
 | Java client | write | read |
 |---|---|---|
-| Idempotent | 23, 138; 28, 88; 43, 129 | 33, 138; 32, 89; 49, 130 |
-| Not idempotent | 29, 103; 34, 86 | 36, 138; 48, 164 |
-| Idempotent, with TLS and SCRAM | 45, 162 | 50, 163 |
-| Not idempotent, with TLS and SCRAM | 34, 120 | 48, 123 |
+| Idempotent | 23, 138; 28, 88; 43, 129; 36, 124 | 33, 138; 32, 89; 49, 130; 42, 122 |
+| Not idempotent | 29, 103; 34, 86; 34, 98 | 36, 138; 48, 164; 42, 98 |
+| Idempotent, with TLS and SCRAM | 45, 162; 46, 156 | 50, 163; 54, 156 |
+| Not idempotent, with TLS and SCRAM | 34, 120; 41, 116 | 48, 123; 49, 125 |
 | Its consumer also has a quiet partition on every node: at first | 29, 114 | **531, 571** |
-| The same, after the change below | 25, 42 | 33, 53 |
+| The same, after the change below | 25, 42; 35, 121 | 33, 53; 40, 121 |
 
 No acknowledged message was lost or written twice. The limit holds. The aim holds for most moves, but not for the worst.
 
@@ -39,10 +39,10 @@ read took 22 and 26 ms. An earlier run seemed to show losses there, but journals
 
 ## What is left of the worst cases
 
-Besides the machine's hiccups, two or three moves in thirty, in some runs, gave the idempotent producer `OUT_OF_ORDER_SEQUENCE_NUMBER`, and so its 100 ms of back-off.
+Besides the machine's hiccups, up to three moves in a run gave the idempotent producer `OUT_OF_ORDER_SEQUENCE_NUMBER`, and so its 100 ms of back-off.
 We believe that it had two batches at the old leader, read the first refusal, and sent that batch and a new one to the new leader before it read
-the second. A producer that isn't idempotent had 49 to 84 of its messages reordered in each run, which fits. Holding a batch that is
-out of order at the new leader would not help, since the missing one comes behind it on the same connection.
+the second. A producer that isn't idempotent had 26 to 84 of its messages reordered in each run, which fits. The new leader could hold the early batch until the
+missing one had come behind it. We didn't build that, because a connection's requests are promised to take effect in the order sent.
 
 ## Other clients
 
