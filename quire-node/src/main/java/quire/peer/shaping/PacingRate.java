@@ -20,6 +20,8 @@ final class PacingRate {
     private static final double STEEPEST_CUT = 0.5;
     private static final double EMPHATIC_QUEUE_NANOS = 15e6;
     private static final double TRICKLE = 0.25;
+    private static final long SHORT_QUEUE_NANOS = 6_000_000;
+    private static final double EASY_PART = 0.9;
 
     /** More than {@link #CUT}, or one cut after another would pass for the same rate. */
     private static final double SAME_RATE = 0.95;
@@ -47,6 +49,7 @@ final class PacingRate {
     private int fruitlessCuts;
     private double rateBeforeCuts;
     private double carriedPerSecond;
+    private double provenPerSecond;
 
     /** Mostly counts the time in which the rate was put to the test. */
     private double secondsSinceCut = LONG_AGO_SECONDS;
@@ -97,12 +100,17 @@ final class PacingRate {
 
     private void onQueue(long nowNanos) {
         long queueNanos = queue.queueNanos(nowNanos);
-        if (queueNanos < EMPHATIC_QUEUE_NANOS && queue.carriedPerSecond() < bytesPerSecond * TRICKLE) {
-            // Or noise would wear down the rate of a link that is nearly idle, and its next load would find it low.
+        if (seemsNoise(queueNanos)) {
             queue.ignoreUntil(nowNanos);
         } else {
             slowDown(queueNanos, nowNanos);
         }
+    }
+
+    /** A short queue at a rate that the link has been carrying with ease. If it is real, it will grow and be back. */
+    private boolean seemsNoise(long queueNanos) {
+        return (queueNanos < SHORT_QUEUE_NANOS && bytesPerSecond < EASY_PART * provenPerSecond)
+                || (queueNanos < EMPHATIC_QUEUE_NANOS && queue.carriedPerSecond() < TRICKLE * bytesPerSecond);
     }
 
     private void slowDown(long queueNanos, long nowNanos) {
@@ -117,6 +125,7 @@ final class PacingRate {
             rateBeforeCuts = carried;
         }
         carriedPerSecond = carried;
+        provenPerSecond = queueNanos < SHORT_QUEUE_NANOS ? Math.max(carried, provenPerSecond) : carried;
         if (fruitlessCuts == MOST_FRUITLESS_CUTS) {
             giveUp(nowNanos);
             return;

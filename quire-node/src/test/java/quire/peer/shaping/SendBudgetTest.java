@@ -156,6 +156,18 @@ class SendBudgetTest {
     }
 
     @Test
+    void spellsOfSlightDelayDoNotWearTheRateDown() {
+        shareOneLink(100);
+        run(5);
+
+        reading = arrived -> arrived + (arrived % (150 * MILLI) < 30 * MILLI ? 3 * MILLI : 0);
+
+        Result result = run(20);
+        assertThat(result.part()).isGreaterThan(0.8);
+        assertThat(result.queueP99Millis()).isLessThan(4);
+    }
+
+    @Test
     void anEngineWithLongTurnsStillFillsTheLink() {
         shareOneLink(1000);
         turnMillis = 8;
