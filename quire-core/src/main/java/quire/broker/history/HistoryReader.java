@@ -80,7 +80,7 @@ public final class HistoryReader {
         int bytes = Math.clamp(row.retainedBytes(), 1, Math.max(1, maxBytes));
         var request = new ReadAhead.Request(tenant, piece, offset, bytes, isUrgent);
         CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
-        engine.execute(() -> readAhead.read(request, local.holding(piece, offset) == null, result));
+        engine.execute(() -> readAhead.read(request, result));
         return result;
     }
 

@@ -17,7 +17,7 @@ import quire.protocol.HistoryMessage.PieceRef;
 import quire.protocol.HistoryMessage.ReadPiece;
 
 /**
- * Reads pieces, and fetches ahead for a consumer that goes through one on other nodes. A stock consumer has one fetch in
+ * Reads pieces, and fetches ahead for a consumer that goes through one. A stock consumer has one fetch in
  * flight, so it would otherwise wait for the disk and the link between the nodes in turn with its own.
  *
  * <p>A consumer is known by where its last read ended. Each read that goes on from there earns it one more stretch ahead,
@@ -71,11 +71,10 @@ final class ReadAhead {
         this.engine = engine;
     }
 
-    /** @param isRemote if not, there is no link to hide, and the disk reads ahead by itself */
-    void read(Request request, boolean isRemote, CompletableFuture<List<CommittedBatch>> result) {
+    void read(Request request, CompletableFuture<List<CommittedBatch>> result) {
         Stream stream = streams.remove(new Position(request.piece, request.offset));
         if (stream == null) {
-            readDirectly(request, isRemote, result);
+            readDirectly(request, result);
         } else {
             stream.depth = Math.min(stream.depth + 1, MAX_STRETCHES);
             askAhead(stream, request, request.offset);
@@ -83,7 +82,7 @@ final class ReadAhead {
         }
     }
 
-    private void readDirectly(Request request, boolean isRemote, CompletableFuture<List<CommittedBatch>> result) {
+    private void readDirectly(Request request, CompletableFuture<List<CommittedBatch>> result) {
         CompletableFuture<PieceAnswer> asked =
                 ask(request, request.offset, ReadPiece.AT_OFFSET, Math.min(request.maxBytes, MAX_READ_BYTES));
         result.exceptionallyAsync(
@@ -95,12 +94,10 @@ final class ReadAhead {
         asked.whenComplete((answer, failure) -> {
             if (answer instanceof PieceBatches read) {
                 List<CommittedBatch> batches = read.batches();
-                if (isRemote) {
-                    Stream stream = new Stream(request.tenant);
-                    stream.nextByte =
-                            batches.getLast().bytesBefore() + batches.getLast().bytes().length;
-                    keep(stream, request.piece, batches.getLast().endOffset());
-                }
+                Stream stream = new Stream(request.tenant);
+                stream.nextByte =
+                        batches.getLast().bytesBefore() + batches.getLast().bytes().length;
+                keep(stream, request.piece, batches.getLast().endOffset());
                 result.complete(batches);
             } else {
                 result.completeExceptionally(failure);
@@ -142,7 +139,7 @@ final class ReadAhead {
         } else {
             discard(stream);
             if (!result.isDone()) {
-                readDirectly(request, true, result);
+                readDirectly(request, result);
             }
         }
     }

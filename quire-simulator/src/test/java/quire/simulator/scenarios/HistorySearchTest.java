@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import quire.broker.EpochEnd;
 import quire.broker.Outcome;
 import quire.protocol.HistoryMessage.PieceQuery;
+import quire.protocol.HistoryMessage.PieceRefusal;
 import quire.simulator.Attempt.Content;
 import quire.simulator.SimulatedNetwork.Envelope;
 import quire.simulator.SimulatedNetwork.Hold;
@@ -76,6 +77,21 @@ class HistorySearchTest extends RemotePieceStory {
         queries.deliver();
 
         assertThat(cluster.await(found)).contains(7L);
+    }
+
+    @Test
+    void aReplicaThatHasTrimmedWhatWasAskedAboutRefusesRatherThanSearchTheRest() {
+        writeThreePieces();
+        Hold queries = holdQueries();
+        var found = offsetAt(0, 0);
+        cluster.await(orders.trimVia(orders.leader(), 2));
+        awaitFollowers();
+        List<Envelope> refusals = watch(PieceRefusal.class);
+
+        queries.deliver();
+
+        assertThat(cluster.await(found)).contains(2L);
+        assertThat(refusals).isNotEmpty();
     }
 
     @Test
