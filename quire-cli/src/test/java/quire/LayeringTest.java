@@ -114,6 +114,48 @@ class LayeringTest {
     }
 
     @Test
+    void storagesPackagesDependOnlyDownwards() {
+        storagePartMayUseOnly("runtime");
+        storagePartMayUseOnly("disk");
+        storagePartMayUseOnly("index", "disk", "runtime");
+        storagePartMayUseOnly("log", "index", "disk", "runtime");
+        storagePartMayUseOnly("replica", "log", "index", "runtime");
+        storagePartMayUseOnly("reclaim", "log", "index", "disk", "runtime");
+        storagePartMayUseOnly("checkpoint", "replica", "log", "index", "disk", "runtime");
+        storagePartMayUseOnly("integrity", "replica", "log", "index", "disk", "runtime");
+        slices().matching("quire.storage.(*)..").should().beFreeOfCycles().check(QUIRE);
+        noClasses()
+                .that()
+                .resideInAPackage("quire.storage")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("quire.storage.*..")
+                .check(QUIRE);
+    }
+
+    @Test
+    void theBrokerSeesOnlyStoragesInterfaces() {
+        noClasses()
+                .that()
+                .resideInAPackage("quire.broker..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("quire.storage.*..")
+                .check(QUIRE);
+    }
+
+    @Test
+    void othersSeeOfStoragesPartsOnlyTheDiskAndTheStore() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("quire.storage..")
+                .should()
+                .dependOnClassesThat(resideInAPackage("quire.storage.*..")
+                        .and(resideOutsideOfPackages("quire.storage.disk", "quire.storage.logstore")))
+                .check(QUIRE);
+    }
+
+    @Test
     void thePartsOfGroupsFormNoCycle() {
         slices().matching("quire.groups.(*)..").should().beFreeOfCycles().check(QUIRE);
     }
@@ -142,14 +184,22 @@ class LayeringTest {
     }
 
     private static void brokerPartMayUseOnly(String part, String... lower) {
+        partMayUseOnly("quire.broker.", part, lower);
+    }
+
+    private static void storagePartMayUseOnly(String part, String... lower) {
+        partMayUseOnly("quire.storage.", part, lower);
+    }
+
+    private static void partMayUseOnly(String prefix, String part, String... lower) {
         String[] allowed = Stream.concat(Stream.of(part), Stream.of(lower))
-                .map(name -> "quire.broker." + name + "..")
+                .map(name -> prefix + name + "..")
                 .toArray(String[]::new);
         noClasses()
                 .that()
                 .resideInAPackage(allowed[0])
                 .should()
-                .dependOnClassesThat(resideInAPackage("quire.broker.*..").and(resideOutsideOfPackages(allowed)))
+                .dependOnClassesThat(resideInAPackage(prefix + "*..").and(resideOutsideOfPackages(allowed)))
                 .check(QUIRE);
     }
 

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quire.storage.Disk;
-import quire.storage.FileDisk;
-import quire.storage.StoreInspector;
+import quire.storage.disk.Disk;
+import quire.storage.disk.FileDisk;
+import quire.storage.logstore.StoreInspector;
 
 /** The {@code journal} commands that read a stopped node's files rather than ask a cluster. */
 final class JournalFilesCommands {

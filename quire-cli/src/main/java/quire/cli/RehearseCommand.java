@@ -22,12 +22,12 @@ import quire.model.Payload;
 import quire.node.Node;
 import quire.node.NodeConfig;
 import quire.node.Settings;
-import quire.storage.FileDisk;
-import quire.storage.LogStore;
 import quire.storage.Replica;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
 import quire.storage.StoreThreads;
+import quire.storage.disk.FileDisk;
+import quire.storage.logstore.LogStore;
 
 /**
  * Does, all in one JVM, what nodes and commands usually do first. {@code bin/build} has the JVM archive the classes that

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quire.model.Entry;
 import quire.model.Payload;
-import quire.storage.Disk;
-import quire.storage.FileDisk;
-import quire.storage.LogStore;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
 import quire.storage.StoreThreads;
+import quire.storage.disk.Disk;
+import quire.storage.disk.FileDisk;
+import quire.storage.logstore.LogStore;
 
 class JournalFilesCommandsTest {
     @TempDir

@@ -54,16 +54,16 @@ public record StoreConfig(
     }
 
     /** How much a background task reads or writes before it lets the others have a turn. */
-    int stepBytes() {
+    public int stepBytes() {
         return segmentBytes / 16;
     }
 
     /** Likewise, for a task that goes through index entries. */
-    int entriesPerStep() {
+    public int entriesPerStep() {
         return Math.max(16, stepBytes() / 128);
     }
 
-    int reservePieceBytes() {
+    public int reservePieceBytes() {
         return Math.max(4 << 10, segmentBytes / 16);
     }
 }

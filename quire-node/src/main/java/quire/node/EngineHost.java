@@ -27,12 +27,12 @@ import quire.peer.PeerLinks;
 import quire.peer.Sockets;
 import quire.protocol.ControlMessage;
 import quire.security.Tls;
-import quire.storage.FileDisk;
-import quire.storage.LogStore;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
 import quire.storage.StoreStats;
 import quire.storage.StoreThreads;
+import quire.storage.disk.FileDisk;
+import quire.storage.logstore.LogStore;
 
 /** Gives the engine its threads, clock, disk and links. The number of threads is fixed. */
 final class EngineHost implements Host, PeerLinks.Receiver {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.JournalRow;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 /**
  * Causes overlapping faults at random, within the one limit that the promises have: one bad disk at a time. Each

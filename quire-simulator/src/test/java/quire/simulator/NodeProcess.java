@@ -22,10 +22,10 @@ import quire.model.Message;
 import quire.model.Ticks;
 import quire.model.Topology;
 import quire.protocol.ControlMessage;
-import quire.storage.Disk;
-import quire.storage.LogStore;
 import quire.storage.StoreConfig;
 import quire.storage.StoreThreads;
+import quire.storage.disk.Disk;
+import quire.storage.logstore.LogStore;
 
 /** One run of a node: the production store, engine and controller, wired as a real process wires them. */
 final class NodeProcess implements Host {

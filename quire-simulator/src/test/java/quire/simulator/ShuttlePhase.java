@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import quire.model.Piece;
 import quire.model.Topic;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 /**
  * Moves one partition as fast as it will go, until it has all the pieces that it may, or their ids have come round. One

@@ -20,7 +20,7 @@ import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.partition.Partition;
 import quire.storage.Replica;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 /** A machine: its disk, which lasts, and the process that runs on it, if any. Everything that can befall one is here. */
 public final class SimulatedNode {

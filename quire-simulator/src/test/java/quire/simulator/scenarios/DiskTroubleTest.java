@@ -18,7 +18,7 @@ import quire.model.Message;
 import quire.model.NodeInfo;
 import quire.model.Topic;
 import quire.simulator.SimulatedNode;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 class DiskTroubleTest extends OneJournalStory {
     /** The oldest of the large files, which holds only batches that have left the cache. */

@@ -15,7 +15,7 @@ import quire.model.SealedPiece;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 /** Three journals that share no node, so that each can lose entries by itself. The controllers are on A's nodes. */
 abstract class LossStory {

@@ -20,7 +20,7 @@ import quire.simulator.Attempt;
 import quire.simulator.SimulatedCluster;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 /** The controllers, nodes 0 to 2, go back to an earlier state of the metadata. */
 class LostMetadataTest {

@@ -12,7 +12,7 @@ import quire.broker.Outcome;
 import quire.protocol.ControlMessage;
 import quire.protocol.MoveMessage;
 import quire.simulator.SimulatedNode;
-import quire.storage.SimulatedDisk;
+import quire.storage.disk.SimulatedDisk;
 
 /** The controllers go back to metadata from before some of a partition's moves. */
 class LostRoutesTest extends LossStory {

@@ -1,0 +1,175 @@
+package quire.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Payload;
+import quire.partition.JournalState;
+import quire.storage.index.IndexHealth;
+import quire.storage.index.IndexRun;
+import quire.storage.log.DataFile;
+import quire.storage.log.StoreIdentity;
+import quire.storage.replica.JournalTail;
+import quire.storage.replica.ReplicaContents;
+
+/**
+ * A store as it was when its log ended at {@code logAddress}. On disk, all but the first in a file say only what
+ * changed, in the replicas' states and in the list of data files, so their cost follows the traffic.
+ *
+ * @param sequence counts checkpoints
+ * @param files the data files that are new, or may have grown, since the previous checkpoint in the same file
+ * @param removedFiles those that have gone since then
+ */
+public record Checkpoint(
+        StoreIdentity identity,
+        long sequence,
+        long diskId,
+        long logAddress,
+        long nextSortedAddress,
+        IndexHealth.Level health,
+        List<FileImage> files,
+        List<FileImage> removedFiles,
+        List<IndexRun> runs,
+        List<ReplicaImage> replicas) {
+
+    record FileImage(long address, int salt, long length) {
+        static FileImage of(DataFile file) {
+            return new FileImage(file.address(), file.salt(), file.length());
+        }
+
+        DataFile toFile() {
+            return new DataFile(address, salt, length);
+        }
+
+        void write(ByteWriter out) {
+            out.int64(address).int32(salt).int64(length);
+        }
+
+        static FileImage read(ByteReader in) {
+            return new FileImage(in.int64(), in.int32(), in.int64());
+        }
+    }
+
+    /**
+     * @param startsWhole whether {@code states} begins with a whole state, or goes on from the previous checkpoint
+     * @param uncommitted where the entries after that state lie
+     */
+    record ReplicaImage(
+            int key,
+            int journal,
+            boolean startsWhole,
+            List<ByteBuffer> states,
+            List<JournalTail.Extent> uncommitted,
+            List<Integer> installedTransfers,
+            List<ReplicaContents.Truncation> truncations,
+            List<Payload.Trim> earlyTrims) {
+
+        static ReplicaImage empty(int key, int journal) {
+            return new ReplicaImage(key, journal, true, List.of(), List.of(), List.of(), List.of(), List.of());
+        }
+
+        ReplicaContents toContents() {
+            JournalState state = JournalState.decode(states);
+            ReplicaContents contents = new ReplicaContents(key, journal, state, installedTransfers, truncations);
+            contents.trimEarly(earlyTrims);
+            return contents;
+        }
+
+        /** The part that later checkpoints build on. */
+        void writeStates(ByteWriter out) {
+            out.int32(key).bool(startsWhole).list(states, (state, o) -> o.bytes(state.array()));
+        }
+
+        /** @param states by key */
+        static void readStates(ByteReader in, Map<Integer, List<ByteBuffer>> states) {
+            int key = in.int32();
+            List<ByteBuffer> known = in.bool() ? null : states.get(key);
+            if (known == null) {
+                known = new ArrayList<>();
+                states.put(key, known);
+            }
+            for (int left = in.count(); left > 0; left--) {
+                known.add(in.view());
+            }
+        }
+
+        void writeRest(ByteWriter out) {
+            out.int32(key).int32(journal);
+            out.list(uncommitted, (extent, o) -> o.int64(extent.address()).int32(extent.length()));
+            out.list(installedTransfers, (transfer, o) -> o.int32(transfer));
+            out.list(truncations, ReplicaContents.Truncation::write);
+            out.structs(earlyTrims, Payload.Trim::write);
+        }
+
+        static ReplicaImage readRest(ByteReader in, Map<Integer, List<ByteBuffer>> states) {
+            int key = in.int32();
+            return new ReplicaImage(
+                    key,
+                    in.int32(),
+                    true,
+                    states.getOrDefault(key, List.of()),
+                    in.list(i -> new JournalTail.Extent(i.int64(), i.int32())),
+                    in.list(ByteReader::int32),
+                    in.list(ReplicaContents.Truncation::read),
+                    in.structs(Payload.Trim::read));
+        }
+    }
+
+    /** What later checkpoints build on comes first. A restart reads the rest of only the last. */
+    byte[] encode() {
+        ByteWriter out = new ByteWriter(4096).bytes(identity.encode());
+        out.list(removedFiles, FileImage::write)
+                .list(files, FileImage::write)
+                .list(replicas, ReplicaImage::writeStates);
+        out.int64(sequence)
+                .int64(diskId)
+                .int64(logAddress)
+                .int64(nextSortedAddress)
+                .constant(health);
+        out.list(runs, (run, o) -> o.string(run.name()).int64(run.length()));
+        return out.list(replicas, ReplicaImage::writeRest).toArray();
+    }
+
+    /** The last of one file's checkpoints, made whole by those before it. */
+    static Checkpoint decodeLast(List<ByteBuffer> encoded) throws IOException {
+        Map<Long, FileImage> files = new TreeMap<>();
+        Map<Integer, List<ByteBuffer>> states = new HashMap<>();
+        for (ByteBuffer earlier : encoded.subList(0, encoded.size() - 1)) {
+            readChanges(new ByteReader(earlier), files, states);
+        }
+        ByteReader in = new ByteReader(encoded.getLast());
+        return new Checkpoint(
+                readChanges(in, files, states),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.constant(IndexHealth.Level.values()),
+                List.copyOf(files.values()),
+                List.of(),
+                in.list(i -> new IndexRun(i.string(), i.int64())),
+                in.list(i -> ReplicaImage.readRest(i, states)));
+    }
+
+    private static StoreIdentity readChanges(
+            ByteReader in, Map<Long, FileImage> files, Map<Integer, List<ByteBuffer>> states) throws IOException {
+        StoreIdentity identity = StoreIdentity.read(new ByteReader(in.view()));
+        for (int left = in.count(); left > 0; left--) {
+            files.remove(FileImage.read(in).address);
+        }
+        for (int left = in.count(); left > 0; left--) {
+            FileImage file = FileImage.read(in);
+            files.put(file.address, file);
+        }
+        for (int left = in.count(); left > 0; left--) {
+            ReplicaImage.readStates(in, states);
+        }
+        return identity;
+    }
+}

@@ -1,0 +1,228 @@
+package quire.storage.checkpoint;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import quire.storage.StoreConfig;
+import quire.storage.disk.Disk;
+import quire.storage.runtime.StoreCounters;
+
+/**
+ * Keeps checkpoints in two identical files, since the log that they summarise is soon deleted. A pair is named after
+ * its first checkpoint, which is whole, and grows until a new pair would be much smaller.
+ *
+ * <pre>
+ * byte size field
+ *    0    4 checksum  CRC32C from byte 4 to the frame's end
+ *    4    4 length    of what follows
+ *    8      a {@link Checkpoint}; then the next frame
+ * </pre>
+ */
+public final class CheckpointFiles {
+    private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-[ab]\\.checkpoint");
+    private static final int FRAME_HEADER_BYTES = 8;
+    private static final int MAX_CHECKPOINTS = 256;
+    private static final int COMPARED_BYTES = 256 << 10;
+
+    private final Disk disk;
+    private final StoreCounters counters;
+    private final int smallBytes;
+    private List<String> names = List.of();
+
+    private long wholeBytes;
+    private long length;
+    private int count;
+    private long comparedTo;
+    private volatile boolean damaged;
+
+    public CheckpointFiles(Disk disk, StoreConfig config, StoreCounters counters) {
+        this.disk = disk;
+        this.counters = counters;
+        this.smallBytes = config.checkpointBytes() / 8;
+    }
+
+    public static boolean isCheckpoint(String name) {
+        return name.endsWith(".checkpoint") && NAME.matcher(name).matches();
+    }
+
+    /** @param names both, or none if the next checkpoint can't be appended to them */
+    record Newest(Checkpoint checkpoint, List<String> names, long wholeBytes, long length, int count) {
+        Newest in(List<String> pair) {
+            return new Newest(checkpoint, pair, wholeBytes, length, count);
+        }
+    }
+
+    /**
+     * The newest checkpoint that can be read in full from any one file. Usually only one is read: it is for
+     * {@link #compareAll} to find out whether a twin of the same length is sound too.
+     *
+     * @param arena its replicas' states last only as long as this
+     */
+    static @Nullable Newest readNewest(Disk disk, SortedMap<String, Long> listing, Arena arena) throws IOException {
+        List<String> names = new ArrayList<>();
+        for (String name : listing.keySet()) {
+            if (isCheckpoint(name)) {
+                names.add(name);
+            }
+        }
+        boolean hasOthers = names.size() > 2;
+        Newest newest = null;
+        while (newest == null && !names.isEmpty()) {
+            List<String> pair = new ArrayList<>(List.of(names.removeLast()));
+            if (!names.isEmpty() && names.getLast().regionMatches(0, pair.getFirst(), 0, 16)) {
+                pair.addFirst(names.removeLast());
+            }
+            newest = readPair(disk, pair, listing, arena);
+        }
+        return newest != null && hasOthers ? newest.in(List.of()) : newest;
+    }
+
+    private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing, Arena arena)
+            throws IOException {
+        Newest first = read(disk, pair.getFirst(), listing, arena);
+        long firstLength = listing.getOrDefault(pair.getFirst(), 0L);
+        long secondLength = listing.getOrDefault(pair.getLast(), 0L);
+        if (first != null && first.length >= secondLength) {
+            return pair.size() == 2 && firstLength == secondLength ? first.in(pair) : first;
+        }
+        Newest second = pair.size() == 1 ? null : read(disk, pair.getLast(), listing, arena);
+        return first == null || second != null && second.length > first.length ? second : first;
+    }
+
+    /** A sequence number that no file's name has. */
+    static long unusedSequence(SortedMap<String, Long> listing) {
+        return listing.keySet().stream()
+                .filter(CheckpointFiles::isCheckpoint)
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, 0, 16) + MAX_CHECKPOINTS)
+                .max()
+                .orElse(0);
+    }
+
+    private static @Nullable Newest read(Disk disk, String name, SortedMap<String, Long> listing, Arena arena)
+            throws IOException {
+        ByteBuffer frames = disk.view(name, Math.toIntExact(listing.getOrDefault(name, 0L)), arena);
+        List<ByteBuffer> bodies = new ArrayList<>();
+        for (ByteBuffer body = nextFrame(frames); body != null; body = nextFrame(frames)) {
+            bodies.add(body);
+        }
+        return bodies.isEmpty()
+                ? null
+                : new Newest(
+                        Checkpoint.decodeLast(bodies),
+                        List.of(),
+                        bodies.getFirst().capacity(),
+                        frames.position(),
+                        bodies.size());
+    }
+
+    /** Null, without moving on, if no valid frame follows. */
+    private static @Nullable ByteBuffer nextFrame(ByteBuffer frames) {
+        int start = frames.position();
+        int length = frames.remaining() < FRAME_HEADER_BYTES ? 0 : frames.getInt(start + 4);
+        if (length <= 0
+                || length > frames.remaining() - FRAME_HEADER_BYTES
+                || frames.getInt(start) != checksum(frames.slice(start, FRAME_HEADER_BYTES + length))) {
+            return null;
+        }
+        frames.position(start + FRAME_HEADER_BYTES + length);
+        return frames.slice(start + FRAME_HEADER_BYTES, length);
+    }
+
+    private static int checksum(ByteBuffer frame) {
+        CRC32C crc = new CRC32C();
+        crc.update(frame.slice(4, frame.limit() - 4));
+        return (int) crc.getValue();
+    }
+
+    /** Appends to the pair that an earlier run left. */
+    void goOnFrom(Newest found) {
+        names = found.names;
+        wholeBytes = found.wholeBytes;
+        length = found.length;
+        count = found.count;
+    }
+
+    /** The files that an earlier run left aren't two sound copies. */
+    void startOver() {
+        damaged = true;
+    }
+
+    List<String> names() {
+        return names;
+    }
+
+    /**
+     * Compares the next part of the two files, and starts over after their end. Only a restart reads them otherwise, and
+     * what is appended behind a damaged frame is of no use to it.
+     */
+    void compareSome() {
+        long from = comparedTo;
+        int bytes = (int) Math.min(length - from, COMPARED_BYTES);
+        comparedTo = from + bytes < length ? from + bytes : 0;
+        if (names.isEmpty()) {
+            return;
+        }
+        try {
+            ByteBuffer first = disk.read(names.getFirst(), from, bytes);
+            damaged |= first.remaining() < bytes || !first.equals(disk.read(names.getLast(), from, bytes));
+        } catch (IOException unreadable) {
+            damaged = true;
+        }
+    }
+
+    void compareAll() {
+        comparedTo = 0;
+        do {
+            compareSome();
+        } while (comparedTo > 0);
+    }
+
+    /** Any thread may ask. */
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
+    boolean wantsWhole() {
+        return damaged || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+    }
+
+    /** The files that the checkpoint names must already be synced. It can be repeated after a {@code DiskFullException}. */
+    void write(Checkpoint checkpoint, boolean whole) throws IOException {
+        byte[] body = checkpoint.encode();
+        ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length);
+        frame.putInt(0).putInt(body.length).put(body).flip().putInt(0, checksum(frame));
+        String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
+        List<String> targets = whole ? List.of(stem + "-a.checkpoint", stem + "-b.checkpoint") : names;
+        long position = whole ? 0 : length;
+        for (String name : whole ? targets : List.<String>of()) {
+            disk.create(name);
+        }
+        disk.syncDirectory();
+        for (String name : targets) {
+            disk.write(name, position, frame);
+            disk.sync(name);
+        }
+        if (whole) {
+            for (String name : names) {
+                disk.delete(name);
+            }
+            names = targets;
+            wholeBytes = frame.limit();
+            count = 0;
+            comparedTo = 0;
+            damaged = false;
+        }
+        length = position + frame.limit();
+        count++;
+
+        counters.indexBytes.add(2L * frame.limit());
+    }
+}

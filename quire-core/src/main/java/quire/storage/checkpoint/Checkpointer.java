@@ -1,0 +1,150 @@
+package quire.storage.checkpoint;
+
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import quire.storage.StoreConfig;
+import quire.storage.checkpoint.CheckpointWriter.Draft;
+import quire.storage.checkpoint.CheckpointWriter.Inventory;
+import quire.storage.disk.DiskFullException;
+import quire.storage.index.Memtable;
+import quire.storage.log.LogWriter;
+import quire.storage.log.RetiredFiles;
+import quire.storage.runtime.TaskRunner;
+
+/**
+ * Takes checkpoints, one at a time, in four steps:
+ *
+ * <ol>
+ *   <li>The background thread notes which files are in use, and which are {@link RetiredFiles}.
+ *   <li>The engine thread notes the replicas' states. They are no older than the trims that made the trash.
+ *   <li>The log is flushed up to that moment.
+ *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the trash.
+ * </ol>
+ */
+public final class Checkpointer {
+    /** With little traffic, how long the log goes without one. */
+    private static final long INTERVAL_MILLIS = 5_000;
+    /** Replaying a record costs about as much as replaying this many bytes. */
+    private static final int RECORD_WEIGHT_BYTES = 512;
+    /** In a JVM that has just started it costs far more, so this many call for a checkpoint however small they are. */
+    private static final int MAX_RECORDS = 6000;
+
+    private final CheckpointWriter writer;
+    private final CheckpointFiles pair;
+    private final LogWriter log;
+    private final RetiredFiles retired;
+    private final TaskRunner tasks;
+    private final StoreConfig config;
+
+    private boolean running;
+    private @Nullable Draft awaitingFlush;
+    private @Nullable Draft awaitingSpace;
+    private long doneWork;
+    private long doneRecords;
+    private long cleanAtMillis;
+    private long compareAtMillis = Long.MIN_VALUE;
+
+    public Checkpointer(
+            CheckpointWriter writer,
+            CheckpointFiles pair,
+            LogWriter log,
+            RetiredFiles retired,
+            TaskRunner tasks,
+            StoreConfig config) {
+        this.writer = writer;
+        this.pair = pair;
+        this.log = log;
+        this.retired = retired;
+        this.tasks = tasks;
+        this.config = config;
+    }
+
+    /** What was replayed counts as not yet checkpointed. */
+    public void goOnFrom(DiskRecovery recovery) {
+        writer.goOnFrom(recovery);
+        doneWork = work() - recovery.replayedBytes() - recovery.replayedRecords() * RECORD_WEIGHT_BYTES;
+        doneRecords = -recovery.replayedRecords();
+    }
+
+    /** Does all the steps on the calling thread, for a store that is still being opened. */
+    public void checkpointNow() throws IOException {
+        Draft draft = writer.draft(writer.takeInventory(), work());
+        writer.write(draft);
+        finish(draft);
+    }
+
+    /** What a restart would have to replay now, in bytes or their equal in records. */
+    public long replayWork() {
+        return work() - doneWork;
+    }
+
+    private boolean isTailLong() {
+        return replayWork() >= config.checkpointBytes() || log.records() - doneRecords >= MAX_RECORDS;
+    }
+
+    private long work() {
+        return log.endAddress() + log.records() * RECORD_WEIGHT_BYTES;
+    }
+
+    public void tick(long nowMillis, boolean isShortOfSpace) {
+        if (awaitingSpace != null) {
+            awaitingFlush = awaitingSpace;
+            awaitingSpace = null;
+            noteFlush();
+        }
+        if (nowMillis >= compareAtMillis) {
+            compareAtMillis = nowMillis + config.scrubEveryMillis();
+            tasks.inBackground(pair::compareAll);
+        }
+
+        boolean changed = replayWork() > 0 || pair.isDamaged() || retired.bytes() > 0 || writer.hasNewCommits();
+        if (running || !changed || nowMillis < cleanAtMillis) {
+            cleanAtMillis = nowMillis;
+        } else if (nowMillis - cleanAtMillis >= INTERVAL_MILLIS
+                || pair.isDamaged()
+                || isTailLong()
+                || retired.bytes() >= (isShortOfSpace ? 1 : config.segmentBytes() / 8)) {
+            start();
+        }
+    }
+
+    public void noteFlush() {
+        Draft draft = awaitingFlush;
+        if (draft != null && draft.checkpoint().logAddress() <= log.flushedAddress()) {
+            awaitingFlush = null;
+            tasks.inBackground(() -> {
+                try {
+                    writer.write(draft);
+                } catch (DiskFullException e) {
+                    tasks.onEngine(() -> awaitingSpace = draft);
+                    return;
+                }
+                tasks.onEngine(() -> {
+                    finish(draft);
+                    noteFlush();
+                });
+            });
+        } else if (!running && isTailLong()) {
+            start();
+        }
+    }
+
+    private void start() {
+        running = true;
+        tasks.inBackground(() -> {
+            Inventory inventory = writer.takeInventory();
+            tasks.onEngine(() -> {
+                awaitingFlush = writer.draft(inventory, work());
+                log.flush();
+                noteFlush();
+            });
+        });
+    }
+
+    private void finish(Draft draft) {
+        draft.memtables().forEach(Memtable.Taken::indexed);
+        doneWork = draft.work();
+        doneRecords = draft.records();
+        running = false;
+    }
+}

@@ -1,0 +1,291 @@
+package quire.storage.checkpoint;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import quire.storage.disk.Disk;
+import quire.storage.index.IndexHealth;
+import quire.storage.index.IndexRun;
+import quire.storage.log.DataFile;
+import quire.storage.log.DataFiles;
+import quire.storage.log.LogRecord;
+import quire.storage.log.LogRecordScanner;
+import quire.storage.log.StoreIdentity;
+import quire.storage.log.TablesOfContents;
+import quire.storage.replica.JournalTail;
+import quire.storage.replica.ReplicaContents;
+
+/**
+ * Works out what a disk holds: the newest checkpoint, then the log after it, as far as that is whole. It only reads, so
+ * inspection uses it too; {@link #secure} and its {@link OrphanFiles} make the changes that opening a store needs.
+ */
+public final class DiskRecovery {
+    /** Flushed records can follow an END only if the device lost the write that replaced it. */
+    private static final int BYTES_SEARCHED_PAST_END = 32 << 10;
+
+    private static final int REWRITE_BYTES = 1 << 20;
+
+    private final Disk disk;
+    private final SortedMap<String, Long> listing;
+    private final TreeMap<Long, DataFile> onDisk = new TreeMap<>();
+    private final DataFiles files;
+    private final List<String> losses = new ArrayList<>();
+    private final CheckpointFiles.@Nullable Newest newest;
+    private final Checkpoint checkpoint;
+    private final LogReplay replay;
+    private final List<ReplicaReplay> replicas;
+    private final OrphanFiles orphans;
+    private boolean disownedRecords;
+    private long replayedTo;
+
+    /** The disk shows that the log was flushed this far, so a replay that stops short of it has met damage. */
+    private long provenFlushedAddress;
+
+    /** Beyond every segment on the disk. */
+    private long unusedAddress;
+
+    /**
+     * @param nodeId for a disk that doesn't say whose it is
+     * @param helpers threads with nothing else to do yet
+     */
+    public DiskRecovery(Disk disk, int nodeId, List<Executor> helpers) throws IOException {
+        this.disk = disk;
+        this.listing = disk.list();
+        try (Arena arena = Arena.ofShared()) {
+            newest = CheckpointFiles.readNewest(disk, listing, arena);
+            if (newest == null) {
+                findDataFiles();
+            }
+            checkpoint = newest != null ? newest.checkpoint() : withoutCheckpoint(nodeId);
+            files = new DataFiles(checkpoint.nextSortedAddress());
+            // The helpers start on the states, so the work that grows with the number of files is done meanwhile.
+            replay = new LogReplay(disk, checkpoint, files, helpers);
+            findDataFiles();
+            findNamedFiles();
+            if (!replay.enqueueUncommitted(checkpoint)) {
+                losses.add("uncommitted entries from before the last checkpoint are damaged");
+            }
+            replayLog();
+            orphans = new OrphanFiles(disk, listing, namesInUse(), !losses.isEmpty());
+            replicas = replay.finish();
+        }
+        for (ReplicaReplay replica : replicas) {
+            disownedRecords |= replica.disownUnapplied(unusedAddress);
+        }
+    }
+
+    private void findDataFiles() {
+        for (Map.Entry<String, Long> entry : listing.entrySet()) {
+            if (DataFile.named(entry.getKey(), entry.getValue()) instanceof DataFile file) {
+                onDisk.put(file.address(), file);
+            }
+        }
+    }
+
+    /** The beginning of time. If the log still reaches back that far, everything is rebuilt from it. */
+    private Checkpoint withoutCheckpoint(int nodeId) throws IOException {
+        StoreIdentity identity = StoreIdentity.of(nodeId, 0);
+        for (DataFile file : onDisk.values()) {
+            long end = Math.min(file.end(), file.address() + 1024);
+            LogRecord first = new LogRecordScanner(disk, file, file.address(), end).next();
+            if (first != null && first.kind() == LogRecord.Kind.IDENTITY && identity.clusterId() == 0) {
+                identity = StoreIdentity.read(first.body());
+            }
+        }
+        if (!onDisk.isEmpty()) {
+            losses.add("no checkpoint can be read");
+        }
+        return new Checkpoint(
+                identity,
+                0,
+                0,
+                0,
+                DataFile.FIRST_SORTED_ADDRESS,
+                IndexHealth.Level.NONE,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
+    }
+
+    private void findNamedFiles() {
+        for (Checkpoint.FileImage image : checkpoint.files()) {
+            DataFile file = image.toFile();
+            Long length = listing.get(file.name());
+            if (length == null || length == 0) {
+                losses.add(file + " is missing");
+                continue;
+            }
+            if (length < file.length()) {
+                losses.add(file + " is " + (file.length() - length) + " bytes short");
+                file.endAt(file.address() + length);
+            }
+            files.add(file);
+        }
+    }
+
+    private void replayLog() throws IOException {
+        replayedTo = checkpoint.logAddress();
+        provenFlushedAddress = replayedTo;
+        unusedAddress = replayedTo;
+        for (DataFile segment : onDisk.headMap(DataFile.FIRST_SORTED_ADDRESS).values()) {
+            unusedAddress = Math.max(unusedAddress, segment.end() + 1);
+            // A segment is created only after all before it were flushed.
+            provenFlushedAddress = Math.max(provenFlushedAddress, segment.address());
+            boolean isBeforeCheckpoint = segment.address() < checkpoint.logAddress();
+            if (!isBeforeCheckpoint
+                    || files.holding(checkpoint.logAddress() - 1) instanceof DataFile last
+                            && last.address() == segment.address()) {
+                replaySegment(segment);
+            }
+        }
+        if (provenFlushedAddress > replayedTo) {
+            losses.add("the log is damaged at address " + Long.toHexString(replayedTo) + ", which had been flushed");
+        }
+    }
+
+    private void replaySegment(DataFile segment) throws IOException {
+        long before = replayedTo;
+        long from = Math.max(segment.address(), checkpoint.logAddress());
+        // After an earlier crash, the next segment took over the addresses of this one's torn end.
+        Long next = onDisk.higherKey(segment.address());
+        long to = next == null ? segment.end() : Math.min(segment.end(), next);
+        LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, to);
+        scanner.expectAfterGaps(replay::hasReplica);
+        for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
+            provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
+            if (record.kind() == LogRecord.Kind.END) {
+                scanner.searchOnly(BYTES_SEARCHED_PAST_END);
+            } else if (record.address() == replayedTo) {
+                replay.apply(record);
+                replayedTo = record.end();
+            }
+        }
+        if (replayedTo > before) {
+            files.add(new DataFile(segment.address(), segment.salt(), replayedTo - segment.address()));
+        }
+    }
+
+    public Checkpoint checkpoint() {
+        return checkpoint;
+    }
+
+    public SortedMap<String, Long> listing() {
+        return listing;
+    }
+
+    /** The index's files, but for any that are plainly damaged. */
+    public List<IndexRun> runs() {
+        return checkpoint.runs().stream()
+                .filter(run -> listing.getOrDefault(run.name(), 0L) == run.length())
+                .toList();
+    }
+
+    public IndexHealth health() {
+        IndexHealth health = new IndexHealth(checkpoint.health());
+        if (runs().size() < checkpoint.runs().size()) {
+            health.indexLost();
+        } else if (!losses.isEmpty()) {
+            health.suspectHoles();
+        }
+        return health;
+    }
+
+    public StoreIdentity identity() {
+        return replay.identity();
+    }
+
+    public DataFiles files() {
+        return files;
+    }
+
+    /** The replicas whose next checkpoint need say only what changed. */
+    List<ReplicaContents> continuingCheckpoint() {
+        List<ReplicaContents> continuing = new ArrayList<>();
+        for (ReplicaReplay replica : replicas) {
+            if (replica.continuesCheckpoint()) {
+                continuing.add(replica.tail().contents());
+            }
+        }
+        return continuing;
+    }
+
+    public List<JournalTail> tails() {
+        return replicas.stream().map(ReplicaReplay::tail).toList();
+    }
+
+    /** Why flushed data may have been lost. Empty after any mere crash. */
+    public List<String> losses() {
+        return losses;
+    }
+
+    public long replayedBytes() {
+        return replayedTo - checkpoint.logAddress();
+    }
+
+    long replayedRecords() {
+        return replay.records();
+    }
+
+    /** Whether it has concluded anything that replaying the same log again, and what follows it, wouldn't. */
+    public boolean needsCheckpoint() {
+        return newest == null || !losses.isEmpty() || disownedRecords;
+    }
+
+    /**
+     * Where the log goes on, in a new segment. After a mere crash that is just where it ended. Otherwise the index may
+     * mention what lies beyond, so those addresses are skipped, and a checkpoint bridges the gap.
+     */
+    public long freshAddress() {
+        return needsCheckpoint() ? unusedAddress : replayedTo;
+    }
+
+    /** The pair of checkpoint files, if both are sound and nothing was lost, so that the next need say only what changed. */
+    CheckpointFiles.@Nullable Newest soundCheckpoints() {
+        return newest != null && !newest.names().isEmpty() && losses.isEmpty() ? newest : null;
+    }
+
+    /**
+     * Makes what was recovered durable. The last bytes are written anew, not just synced: if their flush failed, the
+     * kernel may be showing them from its cache while taking them for written.
+     */
+    public void secure() throws IOException {
+        DataFile last = replayedBytes() == 0 ? null : files.holding(replayedTo - 1);
+        if (last != null) {
+            for (long at = Math.max(provenFlushedAddress, last.address()); at < replayedTo; at += REWRITE_BYTES) {
+                long position = at - last.address();
+                int length = (int) Math.min(REWRITE_BYTES, replayedTo - at);
+                disk.write(last.name(), position, disk.read(last.name(), position, length));
+            }
+            disk.sync(last.name());
+        }
+        orphans.deleteSegmentAt(freshAddress());
+    }
+
+    private Set<String> namesInUse() {
+        Set<String> used = new HashSet<>();
+        if (soundCheckpoints() instanceof CheckpointFiles.Newest sound) {
+            used.addAll(sound.names());
+        }
+        for (DataFile file : files.all()) {
+            used.add(file.name());
+            used.add(TablesOfContents.nameFor(file));
+        }
+        for (IndexRun run : runs()) {
+            used.add(run.name());
+        }
+        return used;
+    }
+
+    public OrphanFiles orphans() {
+        return orphans;
+    }
+}

@@ -1,0 +1,145 @@
+package quire.storage.checkpoint;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.storage.disk.Disk;
+import quire.storage.log.DataFile;
+import quire.storage.log.DataFiles;
+import quire.storage.log.LogRecord;
+import quire.storage.log.StoreIdentity;
+import quire.storage.replica.JournalTail;
+
+/**
+ * Brings a checkpoint's replicas up to date by applying the records that follow it. Changes nothing on disk.
+ *
+ * <p>Helpers load the replicas' states while the caller reads the log and deals out its records. Then all apply them.
+ */
+final class LogReplay {
+    /** Bounds the memory that an unusually long log takes. */
+    private static final int MAX_WAITING_RECORDS = 1 << 16;
+
+    private final Disk disk;
+    private final DataFiles files;
+    private final List<Executor> helpers;
+    private final Map<Integer, ReplicaReplay> byKey = new TreeMap<>();
+    private final SharedWork loading;
+    private StoreIdentity identity;
+    private long records;
+
+    LogReplay(Disk disk, Checkpoint checkpoint, DataFiles files, List<Executor> helpers) {
+        this.disk = disk;
+        this.files = files;
+        this.helpers = helpers;
+        identity = checkpoint.identity();
+        for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
+            byKey.put(image.key(), new ReplicaReplay(image));
+        }
+        loading = forEachReplica(ReplicaReplay::tail);
+    }
+
+    /** Comes before any record is applied. Returns whether all could be read. */
+    boolean enqueueUncommitted(Checkpoint checkpoint) throws IOException {
+        boolean areAllSound = true;
+        for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
+            if (byKey.get(image.key()) instanceof ReplicaReplay replica) {
+                enqueueUncommitted(replica, image.uncommitted());
+                areAllSound &= !replica.hasLostEntries();
+            }
+        }
+        return areAllSound;
+    }
+
+    private SharedWork forEachReplica(Consumer<ReplicaReplay> step) {
+        List<Runnable> tasks = new ArrayList<>();
+        for (ReplicaReplay replica : byKey.values()) {
+            tasks.add(() -> step.accept(replica));
+        }
+        return SharedWork.offer(tasks, helpers);
+    }
+
+    private void enqueueUncommitted(ReplicaReplay replica, List<JournalTail.Extent> extents) throws IOException {
+        for (JournalTail.Extent extent : extents) {
+            LogRecord record = read(extent);
+            if (record == null) {
+                replica.loseFrom(extent.address());
+                return;
+            }
+            replica.enqueue(record);
+        }
+    }
+
+    private @Nullable LogRecord read(JournalTail.Extent extent) throws IOException {
+        DataFile file = files.holding(extent.address());
+        return file == null
+                ? null
+                : LogRecord.verified(
+                        file,
+                        extent.address(),
+                        disk.read(file.name(), extent.address() - file.address(), extent.length()));
+    }
+
+    boolean hasReplica(int key) {
+        return byKey.containsKey(key);
+    }
+
+    StoreIdentity identity() {
+        return identity;
+    }
+
+    long records() {
+        return records;
+    }
+
+    void apply(LogRecord record) throws IOException {
+        int key = record.replica();
+        switch (record.kind()) {
+            case IDENTITY -> identity = StoreIdentity.read(record.body());
+            case CREATE ->
+                byKey.put(
+                        key,
+                        new ReplicaReplay(
+                                Checkpoint.ReplicaImage.empty(key, record.body().int32())));
+            case DROP -> byKey.remove(key);
+            case MARK, END -> {}
+            case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE -> {
+                if (byKey.get(key) instanceof ReplicaReplay replica) {
+                    replica.enqueue(record);
+                }
+            }
+        }
+        if (++records % MAX_WAITING_RECORDS == 0) {
+            applyWaiting();
+        }
+    }
+
+    private void applyWaiting() {
+        loading.finish();
+        forEachReplica(ReplicaReplay::applyWaiting).finish();
+    }
+
+    /** The replicas, complete. */
+    List<ReplicaReplay> finish() throws IOException {
+        applyWaiting();
+        for (ReplicaReplay replica : byKey.values()) {
+            restoreMessages(replica.tail());
+        }
+        return List.copyOf(byKey.values());
+    }
+
+    /** Batches were replayed by their headers alone, but those still uncommitted are kept in memory whole. */
+    private void restoreMessages(JournalTail tail) throws IOException {
+        for (long position = tail.committedEnd(); position < tail.end(); position++) {
+            LogRecord record = read(tail.extent(position));
+            if (record == null) {
+                throw new IOException(disk + " gave different bytes for the same part of the log. Check the disk.");
+            }
+            tail.replaceUncommitted(record.entry());
+        }
+    }
+}

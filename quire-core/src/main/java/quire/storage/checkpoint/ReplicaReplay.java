@@ -1,0 +1,124 @@
+package quire.storage.checkpoint;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quire.model.ByteReader;
+import quire.model.Entry;
+import quire.partition.JournalState;
+import quire.storage.log.LogRecord;
+import quire.storage.replica.JournalTail;
+import quire.storage.replica.ReplicaContents;
+
+/** One replica's part of a {@link LogReplay}. It does no I/O and shares nothing, so replicas are rebuilt side by side. */
+final class ReplicaReplay {
+    /** A REWRITE, and those of its entries that have followed so far. */
+    private record Rewrite(long address, long from, long count, List<LogRecord> entries) {}
+
+    private final Checkpoint.ReplicaImage image;
+    private final List<LogRecord> waiting = new ArrayList<>();
+    private @Nullable JournalTail tail;
+    private @Nullable JournalState loadedState;
+    private @Nullable Rewrite rewrite;
+    /** The address of an entry that it has lost. Nothing after that can be applied. */
+    private long lostFrom = -1;
+
+    ReplicaReplay(Checkpoint.ReplicaImage image) {
+        this.image = image;
+    }
+
+    /** The first call loads the state. */
+    JournalTail tail() {
+        if (tail == null) {
+            tail = new JournalTail(image.toContents());
+            loadedState = tail.contents().state();
+        }
+        return tail;
+    }
+
+    /** Whether its state is the checkpoint's, brought up to date, and not one that was made or installed since. */
+    boolean continuesCheckpoint() {
+        return !image.states().isEmpty() && tail().contents().state() == loadedState;
+    }
+
+    /** May be called while another thread loads the state. */
+    void enqueue(LogRecord record) {
+        if (!hasLostEntries()) {
+            waiting.add(record.withoutMessages());
+        }
+    }
+
+    void loseFrom(long address) {
+        lostFrom = address;
+    }
+
+    boolean hasLostEntries() {
+        return lostFrom >= 0;
+    }
+
+    void applyWaiting() {
+        JournalTail loaded = tail();
+        for (LogRecord record : waiting) {
+            apply(loaded, record);
+        }
+        waiting.clear();
+    }
+
+    /**
+     * Disowns the records that it couldn't apply, and returns whether there were any.
+     *
+     * @param endAddress beyond every record on the disk
+     */
+    boolean disownUnapplied(long endAddress) {
+        if (rewrite != null) {
+            tail().contents().addTruncation(new ReplicaContents.Truncation(rewrite.address, endAddress));
+        }
+        if (hasLostEntries()) {
+            tail().contents().addTruncation(new ReplicaContents.Truncation(lostFrom, endAddress));
+        }
+        return rewrite != null || hasLostEntries();
+    }
+
+    private void apply(JournalTail tail, LogRecord record) {
+        if (record.kind() == LogRecord.Kind.COPY) {
+            tail.contents().addCopy(record.indexEntry());
+            return;
+        }
+        tail.commit(record.committedEnd(), _ -> {});
+        switch (record.kind()) {
+            case TRUNCATE -> tail.truncate(record.afterCommittedEnd().int64(), record.address());
+            case INSTALL -> {
+                ByteReader body = record.afterCommittedEnd();
+                int transfer = body.int32();
+                tail.install(JournalState.decode(body.bytes()), transfer, record.address());
+            }
+            case REWRITE -> {
+                long count = record.afterCommittedEnd().int64() - record.committedEnd();
+                rewrite = new Rewrite(record.address(), record.committedEnd(), count, new ArrayList<>());
+            }
+            default -> addOrRewrite(tail, record);
+        }
+    }
+
+    private void addOrRewrite(JournalTail tail, LogRecord record) {
+        if (rewrite == null) {
+            add(tail, record);
+            return;
+        }
+        rewrite.entries.add(record);
+        if (rewrite.entries.size() == rewrite.count) {
+            tail.truncate(rewrite.from, rewrite.address);
+            rewrite.entries.forEach(entry -> add(tail, entry));
+            rewrite = null;
+        }
+    }
+
+    private static void add(JournalTail tail, LogRecord record) {
+        Entry entry = record.entry();
+        if (entry.position() != tail.end()) {
+            throw new IllegalStateException("the log has entry %d of journal %d where entry %d belongs"
+                    .formatted(entry.position(), tail.contents().journal(), tail.end()));
+        }
+        tail.add(entry, record.holdsBatch() ? record.indexEntry() : null, record.address(), record.length());
+    }
+}

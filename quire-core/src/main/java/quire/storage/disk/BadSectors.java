@@ -1,0 +1,45 @@
+package quire.storage.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Reads zeros for what the device can't read. They fail their checksums, and are then mended like any other damage. */
+final class BadSectors {
+    private static final int PAGE_BYTES = 4096;
+
+    private BadSectors() {}
+
+    static void readAround(Disk disk, String name, long position, ByteBuffer into) throws IOException {
+        int start = into.position();
+        if (tryRead(disk, name, position, into)) {
+            return;
+        }
+        // Page by page, which loses as little as may be, and gives a passing fault a second chance.
+        into.position(start);
+        for (long at = position; into.hasRemaining(); ) {
+            ByteBuffer page =
+                    into.slice(into.position(), Math.min(into.remaining(), PAGE_BYTES - (int) (at % PAGE_BYTES)));
+            if (!tryRead(disk, name, at, page)) {
+                page.clear().put(new byte[page.capacity()]);
+            }
+            into.position(into.position() + page.position());
+            at += page.position();
+            if (page.hasRemaining()) {
+                return;
+            }
+        }
+    }
+
+    private static boolean tryRead(Disk disk, String name, long position, ByteBuffer into) throws IOException {
+        try {
+            disk.read(name, position, into);
+            return true;
+        } catch (IOException e) {
+            // The subclasses mean that the file is closed or can't be opened, which says nothing about its bytes.
+            if (e.getClass() != IOException.class) {
+                throw e;
+            }
+            return false;
+        }
+    }
+}

@@ -1,0 +1,77 @@
+package quire.storage.index;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Collects a data file's index entries in any order, packed into arrays so that they cost the collector little. */
+public final class IndexEntryList {
+    private static final int REPLICA_AND_ORIGIN = 0;
+    private static final int PARTITION = 1;
+    private static final int END_OFFSET = 2;
+    private static final int COUNT_AND_SIZE = 3;
+    private static final int MAX_TIMESTAMP = 4;
+    private static final int TIME = 5;
+    private static final int BYTES_AFTER = 6;
+    private static final int ADDRESS = 7;
+    private static final int EPOCH = 8;
+    private static final int FIELDS = 9;
+    private static final int PAGE_ENTRIES = 256;
+
+    private final List<long[]> pages = new ArrayList<>();
+    private int size;
+
+    public int size() {
+        return size;
+    }
+
+    public void add(IndexEntry entry) {
+        if (size % PAGE_ENTRIES == 0) {
+            pages.add(new long[PAGE_ENTRIES * FIELDS]);
+        }
+        long[] page = pages.getLast();
+        int at = size++ % PAGE_ENTRIES * FIELDS;
+        page[at + REPLICA_AND_ORIGIN] = (long) entry.replica() << 32 | entry.origin();
+        page[at + PARTITION] = entry.partitionId();
+        page[at + END_OFFSET] = entry.endOffset();
+        page[at + COUNT_AND_SIZE] = (long) entry.recordCount() << 32 | entry.sizeBytes();
+        page[at + MAX_TIMESTAMP] = entry.maxTimestamp();
+        page[at + TIME] = entry.timeMillis();
+        page[at + BYTES_AFTER] = entry.bytesAfter();
+        page[at + EPOCH] = entry.epoch();
+        page[at + ADDRESS] = entry.address();
+    }
+
+    public IndexCursor sorted() {
+        int[] order = new int[size];
+        Arrays.setAll(order, index -> index);
+        IntArrays.mergeSort(order, this::compare);
+        return IndexCursor.over(Arrays.stream(order).mapToObj(this::get).iterator());
+    }
+
+    private int compare(int a, int b) {
+        int order = Long.compare(field(a, REPLICA_AND_ORIGIN) >> 32, field(b, REPLICA_AND_ORIGIN) >> 32);
+        order = order != 0 ? order : Long.compare(field(a, PARTITION), field(b, PARTITION));
+        return order != 0 ? order : Long.compare(field(a, END_OFFSET), field(b, END_OFFSET));
+    }
+
+    private IndexEntry get(int index) {
+        return new IndexEntry(
+                (int) (field(index, REPLICA_AND_ORIGIN) >> 32),
+                field(index, PARTITION),
+                field(index, END_OFFSET),
+                (int) (field(index, COUNT_AND_SIZE) >> 32),
+                (int) field(index, COUNT_AND_SIZE),
+                field(index, MAX_TIMESTAMP),
+                field(index, TIME),
+                field(index, BYTES_AFTER),
+                (int) field(index, EPOCH),
+                field(index, ADDRESS),
+                (int) field(index, REPLICA_AND_ORIGIN));
+    }
+
+    private long field(int index, int field) {
+        return pages.get(index / PAGE_ENTRIES)[index % PAGE_ENTRIES * FIELDS + field];
+    }
+}

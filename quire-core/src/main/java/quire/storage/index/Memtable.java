@@ -1,0 +1,129 @@
+package quire.storage.index;
+
+import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import quire.model.PartitionMap;
+
+/**
+ * One replica's index entries in memory: those that the on-disk index doesn't have yet, and those whose batches are
+ * still in the {@code LogCache}. The engine thread changes it, and any may read.
+ */
+public final class Memtable {
+    private final int replica;
+    private final PartitionMap<RecentBatches> recent = new PartitionMap<>();
+    /** For each recent batch, oldest first, its partition. */
+    private final ObjectArrayFIFOQueue<RecentBatches> commitOrder = new ObjectArrayFIFOQueue<>();
+
+    private final List<RecentBatches> changed = new ArrayList<>();
+    /** Apart from the rest, because they come in any order. */
+    private final ConcurrentSkipListMap<IndexEntry, IndexEntry> copies = new ConcurrentSkipListMap<>(IndexEntry.ORDER);
+
+    private long added;
+    private long addedAndIndexed;
+
+    /** What a checkpoint moves to the on-disk index. */
+    public record Taken(Memtable source, long added, List<RecentBatches> partitions, List<IndexEntry> copies) {
+        public boolean isEmpty() {
+            return partitions.isEmpty() && copies.isEmpty();
+        }
+
+        /** Sorts, so it is for the background thread. */
+        public IndexCursor entries() throws IOException {
+            Iterator<RecentBatches> sorted = partitions.stream()
+                    .sorted(Comparator.comparingLong(RecentBatches::partitionId))
+                    .iterator();
+            IndexCursor committed = new IndexCursor() {
+                private @Nullable RecentBatches partition;
+                private int index;
+
+                @Override
+                public @Nullable IndexEntry next() {
+                    if (partition == null || index == partition.size()) {
+                        partition = sorted.hasNext() ? sorted.next() : null;
+                        index = 0;
+                    }
+                    return partition == null ? null : partition.get(index++);
+                }
+            };
+            return copies.isEmpty()
+                    ? committed
+                    : new MergedCursor(List.of(IndexCursor.over(copies.iterator()), committed));
+        }
+
+        /** The on-disk index has them now. */
+        public void indexed() {
+            source.addedAndIndexed = added;
+            copies.forEach(copy -> source.copies.remove(copy, copy));
+        }
+    }
+
+    public Memtable(int replica) {
+        this.replica = replica;
+    }
+
+    public void addCommitted(IndexEntry entry) {
+        RecentBatches partition = recent.getOrCreate(entry.partitionId(), id -> new RecentBatches(replica, id));
+        if (partition.add(entry)) {
+            changed.add(partition);
+        }
+        commitOrder.enqueue(partition);
+        added++;
+    }
+
+    public void addCopy(IndexEntry entry) {
+        copies.put(entry, entry);
+    }
+
+    public Taken take() {
+        List<RecentBatches> taken = changed.stream().map(RecentBatches::take).toList();
+        changed.clear();
+        return new Taken(this, added, taken, List.copyOf(copies.values()));
+    }
+
+    public int size() {
+        return commitOrder.size();
+    }
+
+    /** Forgets entries that the on-disk index has, if their batches lie before the address or there are too many. */
+    public void shed(long beforeAddress, int keepAtMost) {
+        while (added - size() < addedAndIndexed
+                && (size() > keepAtMost || commitOrder.first().oldestAddress() < beforeAddress)) {
+            RecentBatches partition = commitOrder.dequeue();
+            if (partition.removeOldest()) {
+                recent.remove(partition.partitionId());
+            }
+        }
+    }
+
+    public @Nullable RecentBatches recent(long partitionId) {
+        return recent.get(partitionId);
+    }
+
+    public IndexCursor seekCopies(IndexQuery query) {
+        var before = new IndexEntry(replica, query.partitionId(), query.offset(), 0, 0, 0, 0, 0, 0, 0, 0);
+        var last = new IndexEntry(replica, query.partitionId(), Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, 0);
+        return IndexCursor.over(
+                        copies.subMap(before, false, last, true).values().iterator())
+                .filter(query::selects);
+    }
+
+    public IndexCursor seekCommitted(IndexQuery query) {
+        RecentBatches partition = recent.get(query.partitionId());
+        return new IndexCursor() {
+            private IndexQuery rest = query;
+
+            @Override
+            public @Nullable IndexEntry next() {
+                IndexEntry entry = partition == null ? null : partition.first(rest);
+                rest = entry == null ? rest : rest.after(entry);
+                return entry;
+            }
+        };
+    }
+}

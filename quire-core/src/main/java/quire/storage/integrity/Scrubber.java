@@ -1,0 +1,120 @@
+package quire.storage.integrity;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+import quire.storage.StoreConfig;
+import quire.storage.disk.Disk;
+import quire.storage.index.DamagedRunException;
+import quire.storage.index.IndexCursor;
+import quire.storage.index.IndexRun;
+import quire.storage.index.RunIndex;
+import quire.storage.index.RunReader;
+import quire.storage.log.DataFile;
+import quire.storage.log.DataFiles;
+import quire.storage.log.LogRecord;
+import quire.storage.log.LogRecordScanner;
+import quire.storage.log.StoreSnapshot;
+import quire.storage.runtime.StoreCounters;
+
+/**
+ * Reads the data files and the index, slowly and over and over, so that damage is mended while other replicas are still
+ * sound. It checks a step's worth each second, and rests between passes, unless damage turns up by other means.
+ */
+public final class Scrubber {
+    private static final long STEP_MILLIS = 1_000;
+
+    private static final int MIN_STEP_BYTES = 16 << 10;
+
+    private final Disk disk;
+    private final DataFiles files;
+    private final RunIndex index;
+    private final StoreCounters counters;
+    private final StoreConfig config;
+    private final int stepBytes;
+
+    private final RunReader runReader;
+
+    private final Deque<DataFile> unchecked = new ArrayDeque<>();
+    private final Deque<IndexRun> runs = new ArrayDeque<>();
+    private long address;
+    private @Nullable IndexCursor runEntries;
+    private long nextStepMillis = Long.MIN_VALUE;
+    private long nextPassMillis = Long.MIN_VALUE;
+    private long passedAtHealthVersion;
+
+    public Scrubber(Disk disk, DataFiles files, RunIndex index, StoreCounters counters, StoreConfig config) {
+        this.disk = disk;
+        this.files = files;
+        this.index = index;
+        this.counters = counters;
+        this.config = config;
+        this.stepBytes = Math.max(MIN_STEP_BYTES, config.stepBytes());
+
+        this.runReader = new RunReader(disk, counters, 0);
+    }
+
+    public void tick(StoreSnapshot snapshot) throws IOException {
+        if (snapshot.nowMillis() < nextStepMillis) {
+            return;
+        }
+        nextStepMillis = snapshot.nowMillis() + STEP_MILLIS;
+        boolean isDue = snapshot.nowMillis() >= nextPassMillis
+                || passedAtHealthVersion != index.health().version();
+        if (unchecked.isEmpty() && runs.isEmpty() && isDue) {
+            passedAtHealthVersion = index.health().version();
+            nextPassMillis = snapshot.nowMillis() + config.scrubEveryMillis();
+            unchecked.addAll(files.all());
+            runs.addAll(index.runs());
+        }
+        for (long bytes = 0; bytes < stepBytes && !unchecked.isEmpty(); ) {
+            bytes += checkFile(unchecked.getFirst(), snapshot);
+        }
+        if (!runs.isEmpty()) {
+            checkRun(runs.getFirst());
+        }
+    }
+
+    /** Returns how many bytes it checked. */
+    private long checkFile(DataFile file, StoreSnapshot snapshot) throws IOException {
+        boolean isInUse = files.holding(file.address()) != null;
+        long end = !isInUse ? 0 : file.isSorted() ? file.end() : Math.min(file.end(), snapshot.flushedAddress());
+        long from = Math.max(address, file.address());
+        address = from;
+        LogRecordScanner scanner = new LogRecordScanner(disk, file, from, end);
+        while (address < end && address - from < stepBytes) {
+            LogRecord record = scanner.next();
+            long validFrom = record == null ? end : record.address();
+            if (validFrom > address) {
+                file.markDamaged();
+            }
+            address = record == null ? end : record.end();
+        }
+        long checkedBytes = address - from;
+        counters.readBytes.add(checkedBytes);
+        if (address >= end) {
+            unchecked.removeFirst();
+            address = 0;
+        }
+        return checkedBytes;
+    }
+
+    private void checkRun(IndexRun run) throws IOException {
+        try {
+            runEntries = runEntries == null ? runReader.scan(run) : runEntries;
+            for (int i = 0; i < config.entriesPerStep(); i++) {
+                if (runEntries.next() == null) {
+                    break;
+                }
+            }
+            if (runEntries.next() != null) {
+                return;
+            }
+        } catch (DamagedRunException e) {
+            index.noteDamage(run);
+        }
+        runs.removeFirst();
+        runEntries = null;
+    }
+}

@@ -1,0 +1,117 @@
+package quire.storage.log;
+
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+
+/**
+ * The log's newest bytes, in a ring of off-heap chunks. It is the write buffer and the read cache at once.
+ *
+ * <p>Only flushed bytes are ever overwritten: if the disk falls a whole ring behind, the ring grows, on the heap, and
+ * shrinks again later. The engine thread writes. Other threads read without locks, and find out afterwards whether the
+ * bytes were overwritten meanwhile.
+ */
+public final class LogCache {
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
+
+    private final int chunkShift;
+    private final int chunkBytes;
+    private final int chunksWanted;
+    private volatile ByteBuffer[] chunks = new ByteBuffer[16];
+    private volatile long oldestAddress;
+    private long firstChunk;
+    private long endChunk;
+    private long endAddress;
+    private int directChunks;
+
+    public LogCache(int capacityBytes, long startAddress) {
+        chunkBytes = Math.min(MAX_CHUNK_BYTES, Integer.highestOneBit(capacityBytes / 16));
+        chunkShift = Integer.numberOfTrailingZeros(chunkBytes);
+        chunksWanted = capacityBytes / chunkBytes;
+        oldestAddress = startAddress;
+        endAddress = startAddress;
+        firstChunk = startAddress >> chunkShift;
+        endChunk = firstChunk;
+    }
+
+    public long oldestAddress() {
+        return oldestAddress;
+    }
+
+    public long endAddress() {
+        return endAddress;
+    }
+
+    void append(byte[] bytes, int length, long flushedAddress) {
+        for (int done = 0; done < length; ) {
+            if (endAddress >> chunkShift == endChunk) {
+                addChunk(flushedAddress);
+            }
+            int count = Math.min(length - done, chunkBytes - indexOf(endAddress));
+            chunkOf(endAddress).put(indexOf(endAddress), bytes, done, count);
+            done += count;
+            endAddress += count;
+        }
+    }
+
+    private void addChunk(long flushedAddress) {
+        ByteBuffer chunk = null;
+        while (chunk == null && endChunk - firstChunk >= chunksWanted && firstChunk < flushedAddress >> chunkShift) {
+            ByteBuffer evicted = chunkOf(firstChunk << chunkShift);
+            oldestAddress = ++firstChunk << chunkShift;
+            VarHandle.storeStoreFence();
+            chunk = evicted.isDirect() ? evicted : null;
+        }
+        if (chunk == null) {
+            boolean isGrowingToSize = directChunks < chunksWanted;
+            chunk = isGrowingToSize ? ByteBuffer.allocateDirect(chunkBytes) : ByteBuffer.allocate(chunkBytes);
+            directChunks += isGrowingToSize ? 1 : 0;
+        }
+        ByteBuffer[] table = chunks;
+        if (endChunk - firstChunk == table.length) {
+            table = new ByteBuffer[2 * table.length];
+            for (long number = firstChunk; number < endChunk; number++) {
+                table[(int) number & (table.length - 1)] = chunkOf(number << chunkShift);
+            }
+        }
+        table[(int) endChunk++ & (table.length - 1)] = chunk;
+        chunks = table;
+    }
+
+    /** Appends log bytes to the buffer. Returns false, leaving its position alone, if they are no longer here. */
+    public boolean copy(long address, int length, ByteBuffer into) {
+        if (address < oldestAddress) {
+            return false;
+        }
+        for (int done = 0; done < length; ) {
+            long at = address + done;
+            int count = Math.min(length - done, chunkBytes - indexOf(at));
+            ByteBuffer chunk = chunkOf(at);
+            if (chunk == null) {
+                return false;
+            }
+            into.put(into.position() + done, chunk, indexOf(at), count);
+            done += count;
+        }
+        VarHandle.loadLoadFence();
+        if (address < oldestAddress) {
+            return false;
+        }
+        into.position(into.position() + length);
+        return true;
+    }
+
+    /** The first contiguous part of some unflushed bytes, without a copy. */
+    ByteBuffer unflushed(long fromAddress, long toAddress) {
+        int index = indexOf(fromAddress);
+        return chunkOf(fromAddress).slice(index, (int) Math.min(toAddress - fromAddress, chunkBytes - index));
+    }
+
+    private ByteBuffer chunkOf(long address) {
+        ByteBuffer[] table = chunks;
+        return table[(int) (address >> chunkShift) & (table.length - 1)];
+    }
+
+    private int indexOf(long address) {
+        return (int) address & (chunkBytes - 1);
+    }
+}

@@ -1,0 +1,175 @@
+package quire.storage.logstore;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import quire.storage.Replica;
+import quire.storage.Store;
+import quire.storage.StoreConfig;
+import quire.storage.StoreStats;
+import quire.storage.StoreThreads;
+import quire.storage.checkpoint.Checkpointer;
+import quire.storage.disk.Disk;
+import quire.storage.log.LogWriter;
+import quire.storage.log.StoreIdentity;
+import quire.storage.reclaim.SpaceGauge;
+import quire.storage.reclaim.TopicEraser;
+import quire.storage.replica.ReplicaContents;
+import quire.storage.replica.StoredReplicas;
+import quire.storage.runtime.TaskRunner;
+
+/** A store in which all replicas share one log, and so one flush. docs/storage.md describes the whole. */
+public final class LogStore implements Store {
+
+    /** How many checkpoints' worth of log may pile up, which bounds both a restart and the memtables. */
+    private static final int MAX_CHECKPOINTS_BEHIND = 6;
+
+    private final StoreConfig config;
+    private final Disk disk;
+    private final long diskId;
+    private final TaskRunner tasks;
+    private final LogWriter log;
+    private final StoredReplicas replicas;
+    private final Checkpointer checkpointer;
+    private final Housekeeper housekeeper;
+    private final SpaceGauge gauge;
+    private final TopicEraser eraser;
+    private final Supplier<StoreStats> stats;
+
+    /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
+    public static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
+            throws IOException {
+        try {
+            return StoreAssembler.open(disk, config, threads, random);
+        } catch (IOException | RuntimeException e) {
+            disk.close();
+            throw e;
+        }
+    }
+
+    LogStore(
+            StoreConfig config,
+            Disk disk,
+            long diskId,
+            TaskRunner tasks,
+            LogWriter log,
+            StoredReplicas replicas,
+            Checkpointer checkpointer,
+            Housekeeper housekeeper,
+            SpaceGauge gauge,
+            TopicEraser eraser,
+            Supplier<StoreStats> stats) {
+        this.config = config;
+        this.disk = disk;
+        this.diskId = diskId;
+        this.tasks = tasks;
+        this.log = log;
+        this.replicas = replicas;
+        this.checkpointer = checkpointer;
+        this.housekeeper = housekeeper;
+        this.gauge = gauge;
+        this.eraser = eraser;
+        this.stats = stats;
+        log.whenFlushed(this::noteFlush);
+    }
+
+    @Override
+    public long diskId() {
+        return diskId;
+    }
+
+    @Override
+    public long clusterId() {
+        return log.identity().clusterId();
+    }
+
+    @Override
+    public void joinCluster(long clusterId) {
+        if (clusterId != clusterId()) {
+            log.identifyAs(StoreIdentity.of(config.nodeId(), clusterId));
+        }
+    }
+
+    @Override
+    public void listen(Listener listener) {
+        tasks.listen(listener);
+    }
+
+    @Override
+    public Set<Integer> journals() {
+        return replicas.journals();
+    }
+
+    @Override
+    public Replica replica(int journal) {
+        return replicas.replica(journal);
+    }
+
+    @Override
+    public void drop(int journal) {
+        replicas.drop(journal);
+    }
+
+    @Override
+    public void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen) {
+        eraser.request(deletions, isDeleted, evenIfSeen);
+    }
+
+    private void noteFlush() {
+        // All are brought up to date before any is announced, because the listener may append or drop.
+        List<ReplicaContents> risen = replicas.noteFlush();
+        checkpointer.noteFlush();
+        for (ReplicaContents replica : risen) {
+            if (!replica.isDropped()) {
+                tasks.flushed(replica.journal());
+            }
+        }
+    }
+
+    @Override
+    public void tick(long nowMillis) {
+        if (tasks.isStopped()) {
+            return;
+        }
+        replicas.shedMemory(config.cacheBytes());
+        log.tick();
+        checkpointer.tick(nowMillis, space() != Space.ENOUGH);
+        housekeeper.tick(replicas.snapshot(nowMillis));
+    }
+
+    @Override
+    public long unflushedBytes() {
+        return log.endAddress() - log.flushedAddress();
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return unflushedBytes() > config.cacheBytes() / 4
+                || checkpointer.replayWork()
+                        > (long) MAX_CHECKPOINTS_BEHIND * Math.max(config.checkpointBytes(), 64 << 10);
+    }
+
+    @Override
+    public Space space() {
+        return gauge.space(log.endAddress());
+    }
+
+    @Override
+    public long headroom() {
+        return gauge.headroom(log.endAddress());
+    }
+
+    @Override
+    public StoreStats stats() {
+        return stats.get();
+    }
+
+    @Override
+    public void close() {
+        tasks.stop();
+        disk.close();
+    }
+}

@@ -1,0 +1,214 @@
+package quire.storage.logstore;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.storage.StoreConfig;
+import quire.storage.StoreStats;
+import quire.storage.StoreThreads;
+import quire.storage.checkpoint.CheckpointFiles;
+import quire.storage.checkpoint.CheckpointWriter;
+import quire.storage.checkpoint.Checkpointer;
+import quire.storage.checkpoint.DiskRecovery;
+import quire.storage.disk.Disk;
+import quire.storage.disk.ReservedSpaceDisk;
+import quire.storage.index.IndexRun;
+import quire.storage.index.RunIndex;
+import quire.storage.integrity.HoleAudit;
+import quire.storage.integrity.IndexRebuild;
+import quire.storage.integrity.Scrubber;
+import quire.storage.log.DataFiles;
+import quire.storage.log.LogCache;
+import quire.storage.log.LogFlusher;
+import quire.storage.log.LogWriter;
+import quire.storage.log.RecordReader;
+import quire.storage.log.RetiredFiles;
+import quire.storage.log.SegmentWriter;
+import quire.storage.log.SpareSegments;
+import quire.storage.log.TablesOfContents;
+import quire.storage.reclaim.FileRetirer;
+import quire.storage.reclaim.Reclaimer;
+import quire.storage.reclaim.RewriteOutput;
+import quire.storage.reclaim.SegmentRewrite;
+import quire.storage.reclaim.SpaceGauge;
+import quire.storage.reclaim.TopicEraser;
+import quire.storage.replica.PartitionReader;
+import quire.storage.replica.ReplicaContents;
+import quire.storage.replica.ReplicaRegistry;
+import quire.storage.replica.StoredReplicas;
+import quire.storage.runtime.StoreCounters;
+import quire.storage.runtime.TaskRunner;
+
+/** Recovers a disk and wires a store's parts together. It only constructs, and hands none of them out. */
+final class StoreAssembler {
+    private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+
+    private final StoreCounters counters = new StoreCounters();
+    private final StoreConfig config;
+    private final DiskRecovery recovery;
+    private final ReservedSpaceDisk disk;
+    private final TaskRunner tasks;
+    private final DataFiles files;
+    private final LogCache cache;
+    private final ReplicaRegistry registry;
+    private final SpareSegments spares;
+    private final RetiredFiles retired;
+    private final RunIndex index;
+    private final TablesOfContents contents;
+    private final RecordReader records;
+
+    static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
+            throws IOException {
+        long startNanos = System.nanoTime();
+        DiskRecovery recovery =
+                new DiskRecovery(disk, config.nodeId(), List.of(threads.flusher(), threads.background()));
+        recovery.identity().requireNode(config.nodeId(), disk);
+        for (String loss : recovery.losses()) {
+            LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
+        }
+        recovery.secure();
+        return new StoreAssembler(disk, config, threads, recovery).assemble(random, startNanos);
+    }
+
+    private StoreAssembler(Disk device, StoreConfig config, StoreThreads threads, DiskRecovery recovery) {
+        this.config = config;
+        this.recovery = recovery;
+        disk = new ReservedSpaceDisk(
+                device,
+                config,
+                recovery.listing(),
+                name -> CheckpointFiles.isCheckpoint(name) || name.endsWith(RunIndex.SUFFIX));
+        tasks = new TaskRunner(threads);
+        files = recovery.files();
+        cache = new LogCache(config.cacheBytes(), recovery.freshAddress());
+        registry = new ReplicaRegistry(files);
+        spares = new SpareSegments(disk, files, config, recovery.listing());
+        retired = new RetiredFiles(disk, spares);
+        recovery.orphans().moveTo(retired);
+        index = index();
+        contents = new TablesOfContents(disk, counters, files, recovery.listing());
+        records = new RecordReader(disk, files, cache, counters, false);
+    }
+
+    private RunIndex index() {
+        return new RunIndex(
+                config,
+                disk,
+                counters,
+                registry::isLive,
+                run -> retired.add(run.name(), run.length()),
+                recovery.health(),
+                recovery.runs(),
+                recovery.listing().keySet());
+    }
+
+    private LogStore assemble(RandomGenerator random, long startNanos) throws IOException {
+        long lastDiskId = recovery.checkpoint().diskId();
+        long diskId = lastDiskId != 0 && recovery.losses().isEmpty() ? lastDiskId : random.nextLong(1, Long.MAX_VALUE);
+        LogWriter log = log(random);
+        SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, disk);
+        // The background thread has a generator of its own, since they need not be safe to share.
+        Reclaimer reclaimer = reclaimer(log, gauge, new SplittableRandom(random.nextLong()));
+        TopicEraser eraser = new TopicEraser(
+                disk, files, spares, retired, registry::isLive, log, contents, reclaimer, recovery.listing());
+        Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser);
+        StoredReplicas replicas = new StoredReplicas(log, cache, files, registry, tasks, random, this::reader);
+        recovery.tails().forEach(replicas::adopt);
+        Checkpointer checkpointer = checkpointer(log, replicas, diskId);
+
+        checkpointer.goOnFrom(recovery);
+        if (recovery.needsCheckpoint()) {
+            checkpointer.checkpointNow();
+            recovery.orphans().setAside();
+        }
+        gauge.measure(recovery.freshAddress());
+        long recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
+        LOG.info(
+                "Recovered {} journal replicas in {} ms, replaying {} KiB of log",
+                replicas.all().size(),
+                recoveryMillis,
+                recovery.replayedBytes() >> 10);
+        return new LogStore(
+                config,
+                disk,
+                diskId,
+                tasks,
+                log,
+                replicas,
+                checkpointer,
+                housekeeper,
+                gauge,
+                eraser,
+                () -> stats(gauge, recoveryMillis));
+    }
+
+    private LogWriter log(RandomGenerator random) {
+        var flusher = new LogFlusher(
+                new SegmentWriter(disk, cache, spares, config), files, tasks, counters, cache.endAddress());
+        long markedAddress = recovery.needsCheckpoint()
+                ? recovery.freshAddress()
+                : recovery.checkpoint().logAddress();
+        return new LogWriter(
+                cache, flusher, files, tasks, config.segmentBytes(), recovery.identity(), markedAddress, random);
+    }
+
+    private PartitionReader reader(ReplicaContents replica) {
+        return new PartitionReader(replica, records, index, files, registry, range -> {
+            counters.damagedRanges.increment();
+            tasks.onEngine(() -> {
+                if (!replica.isDropped()) {
+                    tasks.damaged(replica.journal(), range);
+                }
+            });
+        });
+    }
+
+    private Checkpointer checkpointer(LogWriter log, StoredReplicas replicas, long diskId) {
+        var pair = new CheckpointFiles(disk, config, counters);
+        var writer = new CheckpointWriter(pair, files, index, retired, log, replicas.all(), diskId);
+        return new Checkpointer(writer, pair, log, retired, tasks, config);
+    }
+
+    private Reclaimer reclaimer(LogWriter log, SpaceGauge gauge, RandomGenerator random) {
+        var readingAhead = new RecordReader(disk, files, cache, counters, true);
+        SegmentRewrite.Factory rewrites = inputs -> {
+            var output = new RewriteOutput(disk, files, contents, index, counters, config, log.identity(), random);
+            return new SegmentRewrite(inputs, contents, registry::isLive, readingAhead, output, config.stepBytes());
+        };
+        var retirer = new FileRetirer(files, contents, retired, index, disk, config);
+        return new Reclaimer(config, files, registry::isLive, rewrites, retirer, contents, gauge, log);
+    }
+
+    private Housekeeper housekeeper(LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser) {
+        var rebuild = new IndexRebuild(index, disk, files, registry::isLive, contents);
+        var audit = new HoleAudit(index.health(), registry, config, this::reader);
+        var scrubber = new Scrubber(disk, files, index, counters, config);
+        List<Housekeeper.Job> jobs =
+                List.of(eraser::step, _ -> index.step(gauge.roomBytes() / 2), rebuild::step, audit::step);
+        return new Housekeeper(tasks, log, contents, gauge, spares, reclaimer, scrubber, jobs);
+    }
+
+    private long otherBytes() {
+        return index.runs().stream().mapToLong(IndexRun::length).sum()
+                + contents.bytes()
+                + spares.bytes()
+                + retired.bytesOnDisk();
+    }
+
+    private StoreStats stats(SpaceGauge gauge, long recoveryMillis) {
+        return new StoreStats(
+                counters.flushLatency.snapshot(),
+                counters.logBytes.sum(),
+                counters.splitBytes.sum(),
+                counters.indexBytes.sum(),
+                counters.readBytes.sum(),
+                counters.damagedRanges.sum(),
+                gauge.usedBytes(),
+                gauge.freeBytes(),
+                files.count() + index.runs().size(),
+                recoveryMillis);
+    }
+}

@@ -1,0 +1,83 @@
+package quire.storage.reclaim;
+
+import java.io.IOException;
+import quire.storage.index.IndexCursor;
+import quire.storage.index.IndexEntry;
+import quire.storage.log.DataFile;
+import quire.storage.log.StoreSnapshot;
+
+/** How much of a data file was live when it was last surveyed. Until then, all of it is taken to be. */
+public final class FileUsage {
+    private static final long NEVER = Long.MIN_VALUE;
+    private static final long REST_MILLIS = 500;
+
+    final DataFile file;
+    /** When this run of the node first saw the file complete. */
+    final long sinceMillis;
+
+    private long liveBytes;
+    private long liveBatchBytes;
+    private long surveyedAtDeaths = NEVER;
+    private long restsUntilMillis = NEVER;
+    private long mostlyDeadSinceMillis = Long.MAX_VALUE;
+
+    FileUsage(DataFile file, long nowMillis) {
+        this.file = file;
+        this.sinceMillis = nowMillis;
+        this.liveBytes = file.length();
+        this.liveBatchBytes = file.length();
+    }
+
+    /** What splitting it would write. */
+    long liveBytes() {
+        return liveBytes;
+    }
+
+    /** Without the records' headers, as partitions count it. */
+    long liveBatchBytes() {
+        return liveBatchBytes;
+    }
+
+    long deadBytes() {
+        return file.length() - liveBytes;
+    }
+
+    double liveFraction() {
+        return (double) liveBytes / Math.max(1, file.length());
+    }
+
+    long mostlyDeadSinceMillis() {
+        return mostlyDeadSinceMillis;
+    }
+
+    boolean isUpToDate(StoreSnapshot snapshot) {
+        return surveyedAtDeaths == snapshot.deaths();
+    }
+
+    /** Dead bytes may lie where no survey can find them, and then the same few files must not be asked without end. */
+    boolean isWorthSurveying(StoreSnapshot snapshot) {
+        return !isUpToDate(snapshot) && snapshot.nowMillis() >= restsUntilMillis;
+    }
+
+    FileUsage outdated() {
+        surveyedAtDeaths = NEVER;
+        return this;
+    }
+
+    FileUsage survey(IndexCursor liveEntries, StoreSnapshot snapshot) throws IOException {
+        long bytes = 0;
+        long batchBytes = 0;
+        for (IndexEntry entry = liveEntries.next(); entry != null; entry = liveEntries.next()) {
+            bytes += entry.recordBytes();
+            batchBytes += entry.sizeBytes();
+        }
+        liveBytes = bytes;
+        liveBatchBytes = batchBytes;
+        surveyedAtDeaths = snapshot.deaths();
+        restsUntilMillis = snapshot.nowMillis() + REST_MILLIS;
+        if (liveFraction() <= RewritePolicy.MOSTLY_DEAD) {
+            mostlyDeadSinceMillis = Math.min(mostlyDeadSinceMillis, snapshot.nowMillis());
+        }
+        return this;
+    }
+}

@@ -1,0 +1,299 @@
+package quire.storage.replica;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quire.model.CommittedBatch;
+import quire.model.OffsetRange;
+import quire.partition.Partition;
+import quire.storage.BatchInfo;
+import quire.storage.index.DamagedRunException;
+import quire.storage.index.IndexCursor;
+import quire.storage.index.IndexEntry;
+import quire.storage.index.IndexHealth;
+import quire.storage.index.IndexQuery;
+import quire.storage.index.Memtable;
+import quire.storage.index.MergedCursor;
+import quire.storage.index.RunIndex;
+import quire.storage.log.DataFiles;
+import quire.storage.log.LogRecord;
+import quire.storage.log.RecordReader;
+
+/**
+ * Answers reads of one replica, on any thread and without locks.
+ *
+ * <p>The replica's state says which offsets must exist, so a hole in the index is noticed like a bad checksum is. But a
+ * read may also just have raced with a trim, a checkpoint or a split, so it is repeated until nothing moved under it.
+ */
+public final class PartitionReader {
+    private static final int BATCHES_WALKED = 16;
+
+    private final ReplicaContents replica;
+    private final RunIndex index;
+    private final DataFiles files;
+    private final ReplicaRegistry registry;
+    private final Consumer<OffsetRange> onDamage;
+    private final RecordReader records;
+
+    /** Offsets that should be here and aren't. */
+    private static final class Missing extends IOException {
+        private final transient OffsetRange range;
+
+        Missing(int journal, OffsetRange range) {
+            super("Offsets %d to %d of partition %d in journal %d can't be read here until they are mended."
+                    .formatted(range.from(), range.to() - 1, range.partitionId(), journal));
+            this.range = range;
+        }
+    }
+
+    private interface Lookup<T> {
+        /** @param retained the partition's offsets when the attempt began */
+        @Nullable
+        T attempt(OffsetRange retained) throws IOException;
+    }
+
+    /** @param onDamage is told, on the reading thread, of offsets that are really lost here */
+    public PartitionReader(
+            ReplicaContents replica,
+            RecordReader records,
+            RunIndex index,
+            DataFiles files,
+            ReplicaRegistry registry,
+            Consumer<OffsetRange> onDamage) {
+        this.replica = replica;
+        this.index = index;
+        this.files = files;
+        this.registry = registry;
+        this.onDamage = onDamage;
+        this.records = records;
+    }
+
+    List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException {
+        List<CommittedBatch> batches = new ArrayList<>();
+        try {
+            untilStable(range.partitionId(), retained -> {
+                batches.clear();
+                long to = Math.min(range.to(), retained.to());
+                if (range.from() >= retained.from() && range.from() < to) {
+                    readInto(batches, new OffsetRange(range.partitionId(), range.from(), to), maxBytes, retained);
+                }
+                return batches;
+            });
+        } catch (Missing missing) {
+            if (batches.isEmpty()) {
+                throw missing;
+            }
+        }
+        return batches;
+    }
+
+    private void readInto(List<CommittedBatch> batches, OffsetRange range, int maxBytes, OffsetRange retained)
+            throws IOException {
+        Walk walk = new Walk(retained, range.from());
+        List<IndexEntry> entries = new ArrayList<>();
+        Missing hole = null;
+        try {
+            for (long bytes = 0; walk.offset < range.to(); ) {
+                IndexEntry entry = walk.next();
+                bytes += entry.sizeBytes();
+                if (bytes > maxBytes && !entries.isEmpty()) {
+                    break;
+                }
+                entries.add(entry);
+            }
+        } catch (Missing missing) {
+            hole = missing;
+        }
+        List<@Nullable LogRecord> found = records.read(entries);
+        for (int i = 0; i < found.size(); i++) {
+            LogRecord record = found.get(i);
+            if (record == null) {
+                int last = i;
+                while (last + 1 < found.size() && found.get(last + 1) == null) {
+                    last++;
+                }
+                throw missing(
+                        retained, entries.get(i).baseOffset(), entries.get(last).endOffset());
+            }
+            batches.add(record.batch());
+        }
+        if (hole != null) {
+            throw hole;
+        }
+    }
+
+    @Nullable
+    BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException {
+        return firstBatch(partitionId, offset, timeMillis, bytesBefore, IndexQuery.ANY);
+    }
+
+    @Nullable
+    BatchInfo firstBatchAfterEpoch(long partitionId, int epoch) throws IOException {
+        return firstBatch(partitionId, 0, IndexQuery.ANY, IndexQuery.ANY, epoch + 1L);
+    }
+
+    private @Nullable BatchInfo firstBatch(long partitionId, long offset, long timeMillis, long bytesBefore, long epoch)
+            throws IOException {
+        return untilStable(partitionId, retained -> {
+            long from = Math.max(offset, retained.from());
+            if (from >= retained.to()) {
+                return null;
+            }
+            IndexQuery query =
+                    new IndexQuery(replica.key(), partitionId, from, timeMillis, bytesBefore, epoch, IndexQuery.ANY);
+            // Where a partition is written seldom, the answer is near its start, and a walk takes half the seeks.
+            try {
+                Walk walk = new Walk(retained, from);
+                for (int i = 0; i < BATCHES_WALKED && walk.offset < retained.to(); i++) {
+                    IndexEntry entry = walk.next();
+                    if (query.selects(entry)) {
+                        return entry.info();
+                    }
+                }
+                if (walk.offset >= retained.to()) {
+                    return null;
+                }
+            } catch (Missing hole) {
+                // The search can still tell whether the hole lies well before the answer.
+            }
+            return search(query, retained);
+        });
+    }
+
+    private @Nullable BatchInfo search(IndexQuery query, OffsetRange retained) throws IOException {
+        IndexEntry found = first(query);
+        found = found == null || found.endOffset() > retained.to() ? null : found;
+        // A lost batch just before it might be the true answer, and retention must not trim that.
+        long before = found == null ? retained.to() : found.baseOffset();
+        if (before > query.offset()) {
+            IndexEntry previous = new Walk(retained, before - 1).next();
+            if (query.selects(previous)) {
+                throw missing(retained, previous.baseOffset(), before);
+            }
+        }
+        return found == null ? null : found.info();
+    }
+
+    @Nullable
+    BatchInfo firstBatchWithTimestamp(long partitionId, long offset, long timestamp) throws IOException {
+        return untilStable(partitionId, retained -> {
+            long version = version();
+            long from = Math.max(offset, retained.from());
+            if (from >= retained.to()) {
+                return null;
+            }
+            IndexEntry found = first(new IndexQuery(
+                    replica.key(), partitionId, from, IndexQuery.ANY, IndexQuery.ANY, IndexQuery.ANY, timestamp));
+            if (index.health().level() == IndexHealth.Level.NONE && version == version()) {
+                return found == null || found.endOffset() > retained.to() ? null : found.info();
+            }
+            // The search skips, so it can't see holes, and the true answer may lie in one.
+
+            for (Walk walk = new Walk(retained, from); walk.offset < retained.to(); ) {
+                IndexEntry entry = walk.next();
+                if (entry.maxTimestamp() >= timestamp) {
+                    return entry.info();
+                }
+            }
+            return null;
+        });
+    }
+
+    /** @param offset where to go on from */
+    public record HoleSearch(long offset, boolean foundHole, boolean isAtEnd) {}
+
+    /** Checks that the index has a partition's next batches, up to and including the first hole, which it reports. */
+    public HoleSearch findHole(long partitionId, long offset, int maxBatches) throws IOException {
+        try {
+            return Objects.requireNonNull(untilStable(partitionId, retained -> {
+                Walk walk = new Walk(retained, Math.max(offset, retained.from()));
+                for (int i = 0; i < maxBatches && walk.offset < retained.to(); i++) {
+                    walk.next();
+                }
+                return new HoleSearch(walk.offset, false, walk.offset >= retained.to());
+            }));
+        } catch (Missing hole) {
+            return new HoleSearch(hole.range.to(), true, false);
+        }
+    }
+
+    private long version() {
+        return index.version() + files.version();
+    }
+
+    private <T> @Nullable T untilStable(long partitionId, Lookup<T> lookup) throws IOException {
+        while (true) {
+            long version = version();
+            boolean isIndexWhole = isIndexWhole();
+            OffsetRange retained = retained(partitionId);
+            try {
+                return lookup.attempt(retained);
+            } catch (Missing | DamagedRunException e) {
+                OffsetRange now = retained(partitionId);
+                if (version == version() && now.from() == retained.from() && now.to() >= retained.to()) {
+                    if (e instanceof DamagedRunException damaged) {
+                        index.noteDamage(damaged.run());
+                    } else if (e instanceof Missing missing && isIndexWhole && isIndexWhole()) {
+                        onDamage.accept(missing.range);
+                    }
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private boolean isIndexWhole() {
+        return index.health().level() != IndexHealth.Level.INDEX_INCOMPLETE;
+    }
+
+    private OffsetRange retained(long partitionId) {
+        Partition partition = replica.isDropped() ? null : replica.state().partition(partitionId);
+        return partition == null
+                ? new OffsetRange(partitionId, 0, 0)
+                : new OffsetRange(partitionId, replica.startOffset(partitionId), partition.nextOffset());
+    }
+
+    private @Nullable IndexEntry first(IndexQuery query) throws IOException {
+        return seek(query).next();
+    }
+
+    private IndexCursor seek(IndexQuery query) throws IOException {
+        Memtable memtable = replica.memtable();
+        return new MergedCursor(List.of(memtable.seekCopies(query), memtable.seekCommitted(query), index.seek(query)))
+                .filter(registry::isLive);
+    }
+
+    private Missing missing(OffsetRange retained, long from, long to) {
+        return new Missing(
+                replica.journal(),
+                new OffsetRange(retained.partitionId(), Math.max(from, retained.from()), Math.min(to, retained.to())));
+    }
+
+    /** Goes through a partition batch by batch, and notices holes. */
+    private final class Walk {
+        private final OffsetRange retained;
+        private final IndexCursor entries;
+        private long offset;
+
+        Walk(OffsetRange retained, long offset) throws IOException {
+            this.retained = retained;
+            this.entries = seek(IndexQuery.from(replica.key(), retained.partitionId(), offset));
+            this.offset = offset;
+        }
+
+        IndexEntry next() throws IOException {
+            IndexEntry entry = entries.next();
+            while (entry != null && entry.endOffset() <= offset) {
+                entry = entries.next();
+            }
+            if (entry == null || entry.baseOffset() > offset) {
+                throw missing(retained, offset, entry == null ? retained.to() : entry.baseOffset());
+            }
+            offset = entry.endOffset();
+            return entry;
+        }
+    }
+}

@@ -1,0 +1,287 @@
+package quire.storage.replica;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import quire.model.ByteWriter;
+import quire.model.CommittedBatch;
+import quire.model.Entry;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+import quire.partition.JournalState;
+import quire.storage.BatchInfo;
+import quire.storage.Replica;
+import quire.storage.index.IndexEntry;
+import quire.storage.log.LogCache;
+import quire.storage.log.LogRecord;
+import quire.storage.log.LogRecord.Kind;
+import quire.storage.log.LogWriter;
+import quire.storage.runtime.TaskRunner;
+
+/** A replica in the shared log: it writes a record for each change, and works out how much of it is flushed. */
+public final class StoredReplica implements Replica {
+    private final JournalTail tail;
+    private final ReplicaContents contents;
+    private final LogWriter log;
+    private final LogCache cache;
+    private final TaskRunner tasks;
+    private final PartitionReader reader;
+    private final FreshReader fresh;
+    private final RandomGenerator random;
+    private long flushedEnd;
+    /** The last install's record, and the position that it jumped to. */
+    private long installAddress = -1;
+
+    private long installPosition;
+
+    /** @param tail all of which is flushed */
+    StoredReplica(
+            JournalTail tail,
+            LogWriter log,
+            LogCache cache,
+            PartitionReader reader,
+            TaskRunner tasks,
+            RandomGenerator random) {
+        this.tail = tail;
+        this.contents = tail.contents();
+        this.log = log;
+        this.cache = cache;
+        this.tasks = tasks;
+        this.reader = reader;
+        this.fresh = new FreshReader(contents, cache);
+        this.random = random;
+        this.flushedEnd = tail.end();
+    }
+
+    public JournalTail tail() {
+        return tail;
+    }
+
+    @Override
+    public JournalState state() {
+        return contents.state();
+    }
+
+    @Override
+    public long start() {
+        tail.shed(cache.oldestAddress());
+        return tail.start();
+    }
+
+    @Override
+    public long committedEnd() {
+        return tail.committedEnd();
+    }
+
+    @Override
+    public long flushedEnd() {
+        return flushedEnd;
+    }
+
+    @Override
+    public long end() {
+        return tail.end();
+    }
+
+    @Override
+    public int epochBefore(long position) {
+        return tail.epochBefore(position);
+    }
+
+    @Override
+    public Entry entry(long position) {
+        Entry uncommitted = tail.uncommittedEntry(position);
+        if (uncommitted != null) {
+            return uncommitted;
+        }
+        JournalTail.Extent extent = tail.extent(position);
+        ByteBuffer bytes = ByteBuffer.allocate(extent.length());
+        if (!cache.copy(extent.address(), extent.length(), bytes)) {
+            throw new IllegalArgumentException("entry " + position + " is before the start, " + start());
+        }
+        return new LogRecord(extent.address(), bytes.flip()).entry();
+    }
+
+    @Override
+    public void append(Entry entry) {
+        require(entry.position() == end(), "append at", entry.position());
+        long address = log.nextAddress();
+        IndexEntry located = null;
+        if (entry.payload() instanceof Payload.Batch batch) {
+            located = tail.locate(batch, entry.timeMillis(), address);
+            log.appendBatch(located, entry, committedEnd(), batch.bytes());
+        } else {
+            ByteWriter body = startBody().struct(entry, Entry::write);
+            log.append(Kind.CONTROL, contents.key(), body.toArray());
+        }
+        tail.add(entry, located, address, (int) (log.endAddress() - address));
+    }
+
+    @Override
+    public void truncate(long newEnd) {
+        require(newEnd >= committedEnd(), "truncate to", newEnd);
+        if (newEnd < end()) {
+            byte[] body = startBody().int64(newEnd).toArray();
+            tail.truncate(newEnd, log.append(Kind.TRUNCATE, contents.key(), body));
+            flushedEnd = Math.min(flushedEnd, newEnd);
+        }
+    }
+
+    @Override
+    public void commit(long newCommittedEnd) {
+        require(newCommittedEnd <= end(), "commit up to", newCommittedEnd);
+        tail.commit(newCommittedEnd, entry -> tasks.applied(contents.journal(), entry));
+    }
+
+    @Override
+    public @Nullable String applyFailure() {
+        return tail.applyFailure();
+    }
+
+    @Override
+    public void storeCopies(List<CommittedBatch> batches) {
+        for (CommittedBatch batch : batches) {
+            int origin = batch.endOffset() <= state().nextOffset(batch.partitionId()) ? IndexEntry.MENDED : transfer();
+            IndexEntry located = IndexEntry.of(
+                    contents.key(),
+                    batch.partitionId(),
+                    batch.bytes(),
+                    batch.timeMillis(),
+                    batch.bytesBefore(),
+                    log.nextAddress(),
+                    origin);
+            log.appendCopy(located, batch.bytes());
+            contents.addCopy(located);
+        }
+    }
+
+    /** Random rather than counted, since a count could repeat after a crash and revive abandoned copies. */
+    private int transfer() {
+        if (contents.openTransfer() == ReplicaContents.NO_TRANSFER) {
+            contents.setOpenTransfer(random.nextInt(IndexEntry.FIRST_TRANSFER, Integer.MAX_VALUE));
+        }
+        return contents.openTransfer();
+    }
+
+    @Override
+    public void trimEarly(JournalState later) {
+        // No record is needed: the checkpoint that lets the files be deleted has the trims.
+        contents.trimEarly(state().trimsToward(later));
+    }
+
+    @Override
+    public List<Payload.Trim> earlyTrims() {
+        return contents.earlyTrims();
+    }
+
+    @Override
+    public long retainedBytes() {
+        return contents.retainedBytes();
+    }
+
+    @Override
+    public long startOffset(long partitionId) {
+        return contents.startOffset(partitionId);
+    }
+
+    @Override
+    public void abandonCopies() {
+        contents.setOpenTransfer(ReplicaContents.NO_TRANSFER);
+    }
+
+    @Override
+    public void install(JournalState state) {
+        require(state.position() >= committedEnd(), "install a state at", state.position());
+        int transfer = contents.openTransfer();
+        byte[] body = startBody().int32(transfer).bytes(state.encode()).toArray();
+        flushedEnd = Math.min(flushedEnd, committedEnd());
+        installAddress = log.append(Kind.INSTALL, contents.key(), body);
+        installPosition = state.position();
+        tail.install(state, transfer, installAddress);
+    }
+
+    /** Writes the uncommitted entries again, so that the damaged segment that held some of them can be split. */
+    public void rewriteUncommitted() {
+        List<Entry> entries =
+                LongStream.range(committedEnd(), end()).mapToObj(this::entry).toList();
+        byte[] body = startBody().int64(end()).toArray();
+        tail.truncate(committedEnd(), log.append(Kind.REWRITE, contents.key(), body));
+        entries.forEach(this::append);
+    }
+
+    /** Takes note of the log's latest flush. Returns whether {@link #flushedEnd} rose. */
+    boolean noteFlush() {
+        long before = flushedEnd;
+        if (installAddress < log.flushedAddress()) {
+            flushedEnd = Math.max(flushedEnd, installPosition);
+            while (flushedEnd < end() && tail.address(flushedEnd) < log.flushedAddress()) {
+                flushedEnd++;
+            }
+        }
+        return flushedEnd > before;
+    }
+
+    private ByteWriter startBody() {
+        require(!contents.isDropped(), "write, having been dropped, at", end());
+        return new ByteWriter().int64(committedEnd());
+    }
+
+    private void require(boolean allowed, String action, long position) {
+        if (!allowed) {
+            throw new IllegalStateException("journal %d, committed to %d and ending at %d, can't %s %d"
+                    .formatted(contents.journal(), committedEnd(), end(), action, position));
+        }
+    }
+
+    @Override
+    public @Nullable ByteBuffer readFresh(
+            long partitionId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
+        return fresh.read(partitionId, offset, maxBytes, allocator);
+    }
+
+    @Override
+    public @Nullable BatchInfo freshBatchBeforeLaterEpoch(long partitionId, int epoch) {
+        return fresh.lastBatchBeforeLaterEpoch(partitionId, epoch);
+    }
+
+    @Override
+    public List<CommittedBatch> freshBatches(long partitionId, long offset, int maxBytes) {
+        return fresh.batches(partitionId, offset, maxBytes);
+    }
+
+    @Override
+    public @Nullable BatchInfo freshBatchAtByte(long partitionId, long bytesBefore) {
+        return fresh.batchAtByte(partitionId, bytesBefore);
+    }
+
+    @Override
+    public boolean isFresh(long partitionId, long offset) {
+        return fresh.has(partitionId, offset);
+    }
+
+    @Override
+    public List<CommittedBatch> read(OffsetRange range, int maxBytes) throws IOException {
+        return reader.read(range, maxBytes);
+    }
+
+    @Override
+    public @Nullable BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore)
+            throws IOException {
+        return reader.firstBatchAfter(partitionId, offset, timeMillis, bytesBefore);
+    }
+
+    @Override
+    public @Nullable BatchInfo firstBatchAfterEpoch(long partitionId, int epoch) throws IOException {
+        return reader.firstBatchAfterEpoch(partitionId, epoch);
+    }
+
+    @Override
+    public @Nullable BatchInfo firstBatchWithTimestamp(long partitionId, long offset, long timestamp)
+            throws IOException {
+        return reader.firstBatchWithTimestamp(partitionId, offset, timestamp);
+    }
+}
