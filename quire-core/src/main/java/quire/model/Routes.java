@@ -1,8 +1,10 @@
 package quire.model;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -54,9 +56,9 @@ public final class Routes {
     private final Bucket[] buckets;
     private final int size;
 
-    private Routes(Bucket[] buckets) {
+    private Routes(Bucket[] buckets, int size) {
         this.buckets = buckets;
-        this.size = Stream.of(buckets).mapToInt(bucket -> bucket.ids.length).sum();
+        this.size = size;
     }
 
     static Routes of(Collection<Route> routes) {
@@ -65,7 +67,7 @@ public final class Routes {
         routes.stream()
                 .collect(Collectors.groupingBy(route -> bucketOf(route.partitionId())))
                 .forEach((bucket, held) -> buckets[bucket] = Bucket.of(held.stream()));
-        return new Routes(buckets);
+        return new Routes(buckets, routes.size());
     }
 
     private static int bucketOf(long partitionId) {
@@ -94,7 +96,11 @@ public final class Routes {
     }
 
     public List<Route> all() {
-        return Stream.of(buckets).flatMap(bucket -> Stream.of(bucket.routes)).toList();
+        List<Route> all = new ArrayList<>(size);
+        for (int i = 0; all.size() < size; i++) {
+            Collections.addAll(all, buckets[i].routes);
+        }
+        return all;
     }
 
     List<Route> notIn(Routes other) {
@@ -108,11 +114,14 @@ public final class Routes {
             return this;
         }
         Bucket[] copy = buckets.clone();
+        int newSize = size;
         for (Route route : changed) {
             int bucket = bucketOf(route.partitionId());
-            copy[bucket] = copy[bucket].with(route);
+            Bucket before = copy[bucket];
+            copy[bucket] = before.with(route);
+            newSize += copy[bucket].ids.length - before.ids.length;
         }
-        return new Routes(copy);
+        return new Routes(copy, newSize);
     }
 
     Routes without(List<Route> gone) {
@@ -124,6 +133,7 @@ public final class Routes {
                 .collect(Collectors.groupingBy(route -> bucketOf(route.partitionId()), Collectors.toSet()))
                 .forEach((bucket, removed) -> copy[bucket] =
                         Bucket.of(Stream.of(copy[bucket].routes).filter(route -> !removed.contains(route))));
-        return new Routes(copy);
+        return new Routes(
+                copy, Stream.of(copy).mapToInt(bucket -> bucket.ids.length).sum());
     }
 }

@@ -1,8 +1,8 @@
 package quire.simulator;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
@@ -17,12 +17,12 @@ import quire.storage.StoreStats;
 final class WatchedStore implements Store {
     private final Store store;
     private final BiConsumer<Integer, Entry> onApplied;
-    private final Map<Integer, Replica> replicas = new HashMap<>();
+    private final Int2ObjectMap<Replica> replicas = new Int2ObjectOpenHashMap<>();
 
     WatchedStore(Store store, BiConsumer<Integer, Entry> onApplied) {
         this.store = store;
         this.onApplied = onApplied;
-        store.journals().forEach(journal -> replicas.put(journal, store.replica(journal)));
+        store.journals().forEach(journal -> replicas.put((int) journal, store.replica(journal)));
     }
 
     @Nullable
@@ -58,7 +58,7 @@ final class WatchedStore implements Store {
 
     @Override
     public Replica replica(int journal) {
-        return replicas.computeIfAbsent(journal, store::replica);
+        return replicas.computeIfAbsent(journal, (int id) -> store.replica(id));
     }
 
     @Override

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedDisk implements Disk {
     private static final int SECTOR_BYTES = 64;
+    private static final long UNCOUNTED = -1;
 
     private record Write(int position, byte[] bytes) {}
 
@@ -84,6 +85,7 @@ public final class SimulatedDisk implements Disk {
     private final SortedMap<String, Inode> flushedFiles = new TreeMap<>();
     private final List<Relink> unflushedLinks = new ArrayList<>();
     private long capacityBytes = 1L << 40;
+    private long usedBytes = UNCOUNTED;
     private long changes;
     private long failFromChange = Long.MAX_VALUE;
 
@@ -131,7 +133,12 @@ public final class SimulatedDisk implements Disk {
     }
 
     public synchronized long usedBytes() {
-        return files.values().stream().mapToLong(file -> file.cached.length).sum();
+        if (usedBytes == UNCOUNTED) {
+            usedBytes = files.values().stream()
+                    .mapToLong(file -> file.cached.length)
+                    .sum();
+        }
+        return usedBytes;
     }
 
     public synchronized List<String> filesHolding(String text) {
@@ -168,6 +175,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public synchronized void truncate(String name, long length) {
         Inode file = files.getOrDefault(name, new Inode());
+        usedBytes = UNCOUNTED;
         file.cached.cut((int) length);
         file.flushed.cut((int) length);
         file.unflushed.clear();
@@ -182,6 +190,7 @@ public final class SimulatedDisk implements Disk {
         long position = random.nextLong(Math.max(1, list().getOrDefault(name, 0L)));
         switch (random.nextInt(4)) {
             case 0 -> {
+                usedBytes = UNCOUNTED;
                 files.remove(name);
                 flushedFiles.remove(name);
                 return "removed " + name;
@@ -217,6 +226,7 @@ public final class SimulatedDisk implements Disk {
         if (growth > 0 && growth > freeBytes()) {
             throw new IOException("No space left on device");
         }
+        usedBytes = usedBytes() + Math.max(0, growth);
         byte[] written = new byte[bytes.remaining()];
         bytes.get(bytes.position(), written);
         file.cached.put((int) position, written, 0, written.length);
@@ -270,6 +280,7 @@ public final class SimulatedDisk implements Disk {
 
     private void relink(Relink link) throws IOException {
         change();
+        usedBytes = UNCOUNTED;
         apply(link, files);
         unflushedLinks.add(link);
     }

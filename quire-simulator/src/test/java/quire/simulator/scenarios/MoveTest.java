@@ -133,6 +133,45 @@ class MoveTest {
         assertThat(cluster.metadataVersion()).isEqualTo(version);
     }
 
+    @Test
+    void aRequestThatIsTwoMovesLateIsIgnored() {
+        int home = orders.journal();
+        var late = cluster.network().hold(envelope -> envelope.message() instanceof ControlMessage.ReadyToMove);
+        orders.requestMove(elsewhere.id());
+        cluster.runUntil(() -> late.size() == 1, ofSeconds(1));
+        late.close();
+        orders.moveTo(elsewhere.id());
+        orders.moveTo(home);
+
+        late.deliver();
+        cluster.runFor(ofSeconds(1));
+
+        assertThat(orders.journal()).isEqualTo(home);
+    }
+
+    @Test
+    void aLeaderWhoseContinuationWasLostAppendsItAgainInItsNextEpoch() {
+        orders.produce("paid").awaitAcknowledged();
+        SimulatedNode newLeader = cluster.node(elsewhere.leader());
+        var entries = cluster.network()
+                .hold(envelope -> envelope.message() instanceof ReplicationMessage.Append append
+                        && append.journal() == elsewhere.id()
+                        && !append.entries().isEmpty());
+        orders.routeTo(elsewhere.id());
+        cluster.runUntil(() -> entries.size() > 0, ofSeconds(1));
+        cluster.network()
+                .hold(envelope ->
+                        envelope.message() instanceof MoveMessage.Handoffs && envelope.to() != newLeader.id());
+        cluster.isolate(newLeader);
+        entries.close();
+        cluster.runUntil(() -> orders.row().hasLeader() && orders.leader() != newLeader, ofSeconds(10));
+
+        cluster.nodes().forEach(node -> cluster.network().mend(newLeader, node));
+        cluster.runUntil(() -> orders.row().leader() == newLeader.id(), ofSeconds(60));
+
+        assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
+    }
+
     private int clientEpoch() {
         return orders.route().clientEpoch(orders.row().epoch());
     }
