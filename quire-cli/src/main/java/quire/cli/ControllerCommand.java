@@ -77,6 +77,9 @@ final class ControllerCommand {
                       - Topics that were deleted come back, empty or with part of their messages, as do deleted tenants.
                       - Revoked passwords work again. Quotas and settings go back, and a shorter retention deletes messages.
                       - Journals that have already gone on without some nodes give up what only those nodes hold.
+                      - Journals that were added are forgotten. A partition that moved there loses what it wrote there, and if
+                        it has moved on since, all its earlier messages too.
+                    No partition is served until every journal works again.
                     Nodes that run on the lost metadata stop, and must be started again. Copy the data folders first if you may
                     want anything from them.""");
             if (voters.stream().anyMatch(voter -> voter.status() == null)) {

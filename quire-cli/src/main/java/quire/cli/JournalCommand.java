@@ -1,5 +1,6 @@
 package quire.cli;
 
+import quire.model.AdminCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,9 @@ final class JournalCommand {
         @Option(names = "--all", description = "Every journal that has no leader.")
         boolean all;
 
+        @Option(names = "--moved", description = "No journal, but the moved partitions that are stuck because one has gone back unnoticed.")
+        boolean moved;
+
         @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
         boolean confirmed;
 
@@ -100,8 +104,14 @@ final class JournalCommand {
 
         @Override
         public void run() {
-            if (all != named.isEmpty()) {
-                throw new CommandFailure(CommandFailure.MISUSED, "name journals, or else give --all");
+            if (moved ? all || !named.isEmpty() : all != named.isEmpty()) {
+                throw new CommandFailure(CommandFailure.MISUSED, "name journals, or else give --all or --moved");
+            }
+            if (moved) {
+                warnOfPiecesAndConfirm();
+                api.acceptJournalLoss(AdminCommand.AcceptLoss.OF_PIECES);
+                output.print(Map.of("journals", List.of(), "lossAccepted", true), () -> "Moved partitions may now go on.");
+                return;
             }
             List<Journal> journals = chosen(api.cluster());
             System.err.println(table(journals) + "\n");
@@ -111,12 +121,20 @@ final class JournalCommand {
                     messages. Start the missing nodes instead, with an empty disk if theirs is lost: a journal then goes on by
                     itself, and loses nothing, if a replica that was in sync still has its disk.
                     """, journals.stream().mapToInt(Journal::partitions).sum());
-            if (!confirmed) {
-                throw new CommandFailure("nothing was done; add --yes to accept the loss");
-            }
+            warnOfPiecesAndConfirm();
             List<Integer> ids = journals.stream().map(Journal::id).toList();
             ids.forEach(api::acceptJournalLoss);
             output.print(Map.of("journals", ids, "lossAccepted", true), () -> "Journals " + ids + " may now go on.");
+        }
+
+        private void warnOfPiecesAndConfirm() {
+            System.err.println("""
+                    WARNING: a partition that has moved keeps older messages in the journals that it has left. If any of those are
+                    lost, it gives up ALL ITS MESSAGES BEFORE THEM TOO, even those in healthy journals. Consume them first if you
+                    want them. `quire topic describe` shows where each partition's pieces lie.""");
+            if (!confirmed) {
+                throw new CommandFailure("nothing was done; add --yes to accept the loss");
+            }
         }
 
         private List<Journal> chosen(ClusterReport cluster) {

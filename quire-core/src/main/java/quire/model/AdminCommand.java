@@ -41,7 +41,10 @@ public sealed interface AdminCommand
     record SetDuty(int node, NodeInfo.Duty duty) implements AdminCommand {}
 
     /** Lets a waiting journal go on with the longest log that can be reached, even if that loses messages. */
-    record AcceptLoss(int journal) implements AdminCommand {}
+    record AcceptLoss(int journal) implements AdminCommand {
+        /** Changes no journal, but has moved partitions give up what journals have lost without anybody noticing. */
+        public static final int OF_PIECES = -1;
+    }
 
     /** Success says only that the journal is fit and that the moves were asked for. Repeat it until the routes change. */
     record MovePartitions(int journal, List<Move> moves) implements AdminCommand {}

@@ -200,6 +200,11 @@ public final class SimulatedCluster {
         }
     }
 
+    /** For stories in which a journal meets more faults than are promised for. */
+    public void forfeitPromises(int journal) {
+        invariants.journal(journal).forfeited = true;
+    }
+
     /** Whether the controllers have yet to put moved partitions in order after an accepted loss. */
     public boolean isAuditing() {
         return consensus.committed().audit().isUnderWay();

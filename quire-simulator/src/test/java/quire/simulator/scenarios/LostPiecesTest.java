@@ -298,6 +298,26 @@ class LostPiecesTest extends LossStory {
     }
 
     @Test
+    void aLossThatNobodyNoticedGivesUpOlderPiecesOnlyWhenAnOperatorSaysSo() {
+        write("0");
+        Backup beforeThePiece = backUp(b);
+        orders.moveTo(b);
+        write("lost");
+        orders.moveTo(c);
+        write("2");
+        cluster.forfeitPromises(b);
+        nodesOf(b).forEach(SimulatedNode::wipeDisk);
+        beforeThePiece.node().replaceDisk(beforeThePiece.disk());
+        cluster.healAndSettle();
+        assertThat(startOffset()).isZero();
+
+        cluster.administer(new AdminCommand.AcceptLoss(AdminCommand.AcceptLoss.OF_PIECES));
+        settle();
+
+        assertThat(orders.consumeAll()).containsExactly("2");
+    }
+
+    @Test
     void restartsAskForNoReports() {
         write("0");
         orders.moveTo(b);

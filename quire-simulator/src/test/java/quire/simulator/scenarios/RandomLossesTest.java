@@ -1,0 +1,155 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quire.protocol.ControlMessage;
+import quire.protocol.MoveMessage;
+
+/** Writes, moves and trims at random. Then any of the journals, and perhaps the metadata, each go back to some earlier time. */
+class RandomLossesTest {
+    static LongStream seeds() {
+        return LongStream.range(0, Integer.getInteger("random.losses.seeds", 20));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void thePartitionComesBackWithAllThatWasWrittenSinceItsLastLostMessage(long seed) {
+        Story story = new Story(seed);
+        for (int loss = 0; loss < 3; loss++) {
+            story.live();
+            story.lose();
+            story.check();
+        }
+    }
+
+    private static final class Story extends LossStory {
+        private record Written(String text, int journal, int step) {}
+
+        private final Random random;
+        private final List<Integer> journals = List.of(a, b, c);
+        private final NavigableMap<Long, Written> written = new TreeMap<>();
+        private final Map<Integer, Backup> backups = new TreeMap<>();
+        private final Map<Integer, Integer> backupSteps = new TreeMap<>();
+        private Runnable rollBack = () -> {};
+        private long start;
+        private int step;
+        private int highestEpoch;
+
+        Story(long seed) {
+            super(seed);
+            random = new Random(seed * 0x9E3779B97F4A7C15L);
+        }
+
+        void live() {
+            backups.clear();
+            backupSteps.clear();
+            rollBack = cluster.backUpControllers();
+            for (int steps = random.nextInt(5, 25); steps > 0; steps--) {
+                step++;
+                switch (random.nextInt(10)) {
+                    case 0, 1, 2 -> orders.moveTo(anyJournal());
+                    case 3 -> trim();
+                    case 4 -> keep(backUp(anyJournal()), step);
+                    case 5 -> rollBack = cluster.backUpControllers();
+                    default -> writeOne();
+                }
+            }
+            if (random.nextInt(3) == 0) {
+                cluster.network().hold(envelope -> envelope.message() instanceof MoveMessage.Handoffs);
+                orders.routeTo(anyJournal());
+            }
+            highestEpoch = clientEpoch();
+        }
+
+        private void keep(Backup backup, int atStep) {
+            backups.put(backup.journal(), backup);
+            backupSteps.put(backup.journal(), atStep);
+        }
+
+        private void writeOne() {
+            String text = "step " + step;
+            written.put(orders.produce(text).awaitAcknowledged(), new Written(text, orders.journal(), step));
+        }
+
+        private void trim() {
+            if (!written.isEmpty()) {
+                start = random.nextLong(start, written.lastKey() + 2);
+                deleteBefore(start);
+            }
+        }
+
+        void lose() {
+            if (random.nextBoolean()) {
+                keep(nothingOf(anyJournal()), 0);
+            }
+            spoil(backups.values().toArray(Backup[]::new));
+            boolean losesMetadata = random.nextInt(3) == 0;
+            if (losesMetadata) {
+                cluster.network().hold(envelope -> envelope.message() instanceof ControlMessage.PieceReport);
+            }
+            for (int journal : backups.keySet()) {
+                accept(journal);
+                cluster.runFor(ofMillis(random.nextInt(1000)));
+            }
+            cluster.runUntil(
+                    () -> journals.stream().allMatch(journal -> row(journal).inSync().size() == 3
+                            && row(journal).inSync().stream().allMatch(cluster.topology()::isRunning)),
+                    ofSeconds(20));
+            if (losesMetadata) {
+                rollBack.run();
+                cluster.acceptLossInQuorum();
+            }
+            for (int faults = random.nextInt(4); faults > 0; faults--) {
+                cluster.heal();
+                cluster.runFor(ofMillis(random.nextInt(3000)));
+                cluster.node(random.nextInt(9)).restart();
+            }
+            settle();
+        }
+
+        void check() {
+            List<String> read = orders.consumeAll();
+            long first = startOffset();
+            long end = first + read.size();
+            assertThat(read).isEqualTo(texts(written.subMap(first, end)));
+            assertThat(clientEpoch()).isGreaterThanOrEqualTo(highestEpoch);
+
+            long afterLastLost = start;
+            for (var each : written.entrySet()) {
+                if (isLost(each.getValue())) {
+                    afterLastLost = Math.max(afterLastLost, each.getKey() + 1);
+                }
+            }
+            assertThat(read).containsAll(texts(written.tailMap(afterLastLost)));
+
+            written.tailMap(end).clear();
+            start = first;
+            step++;
+            writeOne();
+            assertThat(written.lastKey()).isEqualTo(end);
+        }
+
+        private boolean isLost(Written message) {
+            return message.step() > backupSteps.getOrDefault(message.journal(), Integer.MAX_VALUE);
+        }
+
+        private static List<String> texts(Map<Long, Written> messages) {
+            return messages.values().stream().map(Written::text).toList();
+        }
+
+        private int anyJournal() {
+            return journals.get(random.nextInt(journals.size()));
+        }
+    }
+}
