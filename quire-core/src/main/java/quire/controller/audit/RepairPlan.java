@@ -63,6 +63,7 @@ final class RepairPlan {
             routes.add(routeTo(highest, route));
             return false;
         }
+        boolean awaitsSeals = askAgainForSeals(route, pieces);
         if (routed == null && route.hasMoved()) {
             continueAgain(route, pieces);
             return false;
@@ -73,7 +74,7 @@ final class RepairPlan {
         }
         boolean isWhole = routed == null || checkHistory(routed, pieces);
         boolean hasOrphans = dropOrphans(routed, pieces);
-        return isWhole && !hasOrphans && knowsAllJournals();
+        return isWhole && !awaitsSeals && !hasOrphans && knowsAllJournals();
     }
 
     /** A sealed piece is continued where it lies, since that journal is known to work. */
@@ -87,6 +88,13 @@ final class RepairPlan {
                 piece.history().isEmpty() ? journal : piece.history().getLast().journal();
         return new Route(
                 piece.partitionId(), piece.number(), journal, exists(from) ? from : journal, piece.epochShift(), home);
+    }
+
+    /** The question makes a leader look for pieces that a route has jumped over. Its successor wouldn't know of them. */
+    private boolean askAgainForSeals(Route route, List<HeldPiece> pieces) {
+        List<HeldPiece> unsealed = pieces.stream().filter(piece -> !piece.sealed() && piece.number() < route.piece()).toList();
+        unsealed.forEach(piece -> repairsIn(piece.journal()));
+        return !unsealed.isEmpty();
     }
 
     private void continueAgain(Route route, List<HeldPiece> pieces) {

@@ -148,36 +148,57 @@ class LostRoutesTest extends LossStory {
         assertThat(orders.journal()).isEqualTo(b);
     }
 
-    /** The controllers' machines go back as a whole while all who knew better are down, so nobody can object. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void ofTwoOpenPiecesOnlyTheLaterSurvives(boolean wasOldOneWritten) {
+    @Test
+    void aPieceThatIsOpenAgainOnOldDisksIsSealedAgain() {
         write("0");
-        cluster.runFor(ofSeconds(1));
-        Runnable rollBack = cluster.backUpControllers();
-        List<SimulatedDisk> disks = cluster.nodes().subList(0, 3).stream()
-                .map(SimulatedNode::copyDisk)
-                .toList();
+        Runnable goOnUnawares = backUpControllersWithTheirStores();
         orders.moveTo(b);
         write("1");
-        cluster.nodes().forEach(SimulatedNode::kill);
-        rollBack.run();
-        for (int id = 0; id < 3; id++) {
-            cluster.node(id).replaceDisk(disks.get(id));
-            cluster.node(id).start();
-        }
-        cluster.runFor(ofSeconds(15));
-        if (wasOldOneWritten) {
-            write("another 1");
-        }
+        orders.moveTo(c);
+        goOnUnawares.run();
 
+        letTheOthersObjectAndAcceptTheLoss();
+
+        assertThat(orders.consumeAll()).containsExactly("0", "1");
+    }
+
+    /** The two branches of the first piece end at the same offset, so only their epochs tell them apart. */
+    @Test
+    void ofTwoBranchesOnlyThatOfTheLaterPieceSurvives() {
+        Runnable goOnUnawares = backUpControllersWithTheirStores();
+        write("0");
+        orders.moveTo(b);
+        write("1");
+        goOnUnawares.run();
+        write("another 0");
+
+        letTheOthersObjectAndAcceptTheLoss();
+
+        assertThat(orders.consumeAll()).containsExactly("1");
+    }
+
+    /** Their machines go back as a whole while all who knew better are down, so nobody can object. */
+    private Runnable backUpControllersWithTheirStores() {
+        cluster.runFor(ofSeconds(1));
+        Runnable rollBack = cluster.backUpControllers();
+        List<SimulatedDisk> disks = cluster.nodes().subList(0, 3).stream().map(SimulatedNode::copyDisk).toList();
+        return () -> {
+            cluster.nodes().forEach(SimulatedNode::kill);
+            rollBack.run();
+            for (int id = 0; id < 3; id++) {
+                cluster.node(id).replaceDisk(disks.get(id));
+                cluster.node(id).start();
+            }
+            cluster.runFor(ofSeconds(15));
+        };
+    }
+
+    private void letTheOthersObjectAndAcceptTheLoss() {
         cluster.heal();
         cluster.runFor(ofSeconds(5));
         assertThat(nodesOf(b)).allMatch(node -> orders.ledBy(node) == null);
         cluster.acceptLossAtController();
         settle();
-
-        assertThat(orders.consumeAll()).isEqualTo(wasOldOneWritten ? List.of("1") : List.of("0", "1"));
     }
 
     private void loseMetadata(Runnable rollBack) {

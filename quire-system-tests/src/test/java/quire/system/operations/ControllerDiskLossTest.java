@@ -1,5 +1,9 @@
 package quire.system.operations;
 
+import quire.model.JournalKind;
+import quire.http.ClusterReport;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -43,23 +47,52 @@ class ControllerDiskLossTest {
     @Test
     void controllersThatAreAllOldCopiesAreExposedByTheNodes() throws IOException {
         writeWhatIsKept();
+        backUpControllers();
+        writeWhatIsForgotten();
+
+        restoreControllers();
+
+        acceptTheLossAndCheck();
+    }
+
+    @Test
+    void aPartitionWhoseMovesAreForgottenKeepsItsMessages() throws IOException {
+        writeWhatIsKept();
+        cluster.createTopic("moved", 1);
+        backUpControllers();
+        List<String> journals = new ObjectMapper().readValue(cluster.quire("status", "--json").checked(), ClusterReport.class).journals().stream()
+                .filter(journal -> journal.kind() != JournalKind.GROUPS).map(journal -> "" + journal.id()).toList();
+        for (int move = 1; move <= 3; move++) {
+            cluster.quire("topic", "move", "moved", "--journal", journals.get(move % 2)).checked();
+            cluster.quireWithInput(move + "\n", "produce", "moved").checked();
+        }
+
+        restoreControllers();
+        acceptTheLossAndCheck();
+
+        assertThat(cluster.quire("journal", "accept-loss", "--moved").err()).contains("ALL ITS MESSAGES BEFORE");
+        cluster.quire("journal", "accept-loss", "--moved", "--yes").checked();
+        cluster.quireWithInput("4\n", "produce", "moved").checked();
+        assertThat(cluster.quire("consume", "moved", "--until-end").checked()).isEqualTo("1\n2\n3\n4\n");
+    }
+
+    private void backUpControllers() throws IOException {
         cluster.killAll();
         for (NodeProcess node : cluster.controllerNodes()) {
             copy(metadataOf(node), backupOf(node));
         }
         cluster.startStopped();
         cluster.awaitReady();
-        writeWhatIsForgotten();
+    }
+
+    private void restoreControllers() throws IOException {
         for (NodeProcess node : cluster.controllerNodes()) {
             node.kill();
             Directories.delete(metadataOf(node));
             Files.move(backupOf(node), metadataOf(node));
         }
-
         cluster.startStopped();
         awaitStatus("metadata has gone back");
-
-        acceptTheLossAndCheck();
     }
 
     private void writeWhatIsKept() {
