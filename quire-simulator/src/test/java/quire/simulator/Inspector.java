@@ -203,6 +203,11 @@ final class Inspector {
         if (!listed.isEmpty() && listed.getFirst().isEmpty()) {
             return partition + " still lists the empty " + listed.getFirst();
         }
+        for (SealedPiece row : listed) {
+            if (!row.isEmpty() && !isHeldAsListed(partition, row)) {
+                return partition + " has a hole in " + row;
+            }
+        }
         for (int journal : partition.pieces.journals()) {
             for (SimulatedNode node : cluster.nodes()) {
                 for (Partition held : node.piecesOf(partition, journal)) {
@@ -218,6 +223,15 @@ final class Inspector {
             }
         }
         return null;
+    }
+
+    private boolean isHeldAsListed(SimulatedPartition partition, SealedPiece row) {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.piecesOf(partition, row.journal()).stream())
+                .anyMatch(held -> held.piece().number() == row.number()
+                        && held.piece().sealed()
+                        && held.startOffset() <= row.startOffset()
+                        && held.nextOffset() == row.endOffset());
     }
 
     /** For a cluster at rest: the replicas are identical and complete, and no client is left waiting. */

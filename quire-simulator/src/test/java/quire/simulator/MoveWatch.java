@@ -75,6 +75,9 @@ final class MoveWatch {
                     exists(route.from()) && row(route.from()).leader() != from.node(),
                     Situation.HANDOFF_FROM_A_FOLLOWER);
             tell(Step.HANDOFF, route.from(), route.journal());
+        } else if (message instanceof MoveMessage.AuditPieces audit) {
+            world.reachIf(!audit.repairs().trims().isEmpty(), Situation.LOSS_LEAVES_A_HOLE);
+            world.reachIf(!audit.repairs().restarts().isEmpty(), Situation.LOSS_LEAVES_NOTHING_TO_CONTINUE);
         }
     }
 
