@@ -38,3 +38,9 @@ under way. A report follows an entry that the leader commits for the purpose, so
   wins. Preferring the branch that was written last would need to tell them apart by epochs that both have used.
 - A journal that goes back unnoticed starts no audit, because giving up healthy older pieces needs an operator's word.
   `quire journal accept-loss --moved` is that word.
+
+## How it was checked
+
+`LostPiecesTest` and `LostRoutesTest` have a story for each outcome. `RandomLossesTest` sends any of three journals and the metadata back
+to random times, three times in a row, and passed 1,000 seeds. Of eleven deliberate breakages, two went unnoticed at first, and have stories
+now. Writing one of them showed that an audit could end while only a journal's leader knew of a seal that was still to be made.

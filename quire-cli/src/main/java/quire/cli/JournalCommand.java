@@ -1,6 +1,5 @@
 package quire.cli;
 
-import quire.model.AdminCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.http.ClusterReport;
 import quire.http.ClusterReport.Journal;
+import quire.model.AdminCommand;
 import quire.model.JournalRow;
 
 @Command(
@@ -90,7 +90,10 @@ final class JournalCommand {
         @Option(names = "--all", description = "Every journal that has no leader.")
         boolean all;
 
-        @Option(names = "--moved", description = "No journal, but the moved partitions that are stuck because one has gone back unnoticed.")
+        @Option(
+                names = "--moved",
+                description =
+                        "No journal, but the moved partitions that are stuck because one has gone back unnoticed.")
         boolean moved;
 
         @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
@@ -110,7 +113,8 @@ final class JournalCommand {
             if (moved) {
                 warnOfPiecesAndConfirm();
                 api.acceptJournalLoss(AdminCommand.AcceptLoss.OF_PIECES);
-                output.print(Map.of("journals", List.of(), "lossAccepted", true), () -> "Moved partitions may now go on.");
+                output.print(
+                        Map.of("journals", List.of(), "lossAccepted", true), () -> "Moved partitions may now go on.");
                 return;
             }
             List<Journal> journals = chosen(api.cluster());

@@ -311,7 +311,8 @@ final class ActiveController {
     }
 
     private AdminResult acceptLoss(int journal, PendingCommit pending) {
-        AdminResult result = journal == AdminCommand.AcceptLoss.OF_PIECES ? AdminResult.OK : elector.acceptLoss(journal, pending);
+        AdminResult result =
+                journal == AdminCommand.AcceptLoss.OF_PIECES ? AdminResult.OK : elector.acceptLoss(journal, pending);
         if (result.isOk()) {
             auditor.restart(pending);
         }

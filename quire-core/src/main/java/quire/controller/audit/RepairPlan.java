@@ -92,7 +92,9 @@ final class RepairPlan {
 
     /** The question makes a leader look for pieces that a route has jumped over. Its successor wouldn't know of them. */
     private boolean askAgainForSeals(Route route, List<HeldPiece> pieces) {
-        List<HeldPiece> unsealed = pieces.stream().filter(piece -> !piece.sealed() && piece.number() < route.piece()).toList();
+        List<HeldPiece> unsealed = pieces.stream()
+                .filter(piece -> !piece.sealed() && piece.number() < route.piece())
+                .toList();
         unsealed.forEach(piece -> repairsIn(piece.journal()));
         return !unsealed.isEmpty();
     }

@@ -86,7 +86,9 @@ public final class PartitionMover {
             return AdminResult.refused(Code.NOT_FOUND, "there is no journal " + journal + "; see `quire journal list`");
         }
         if (state.audit().isUnderWay()) {
-            return AdminResult.refused(Code.INVALID, "no partition moves after an accepted loss until every journal works; see `quire journal list --unhealthy`");
+            return AdminResult.refused(
+                    Code.INVALID,
+                    "no partition moves after an accepted loss until every journal works; see `quire journal list --unhealthy`");
         }
         JournalRow row = topology.journal(journal);
         if (canReceive(row, topology)) {

@@ -181,7 +181,9 @@ class LostRoutesTest extends LossStory {
     private Runnable backUpControllersWithTheirStores() {
         cluster.runFor(ofSeconds(1));
         Runnable rollBack = cluster.backUpControllers();
-        List<SimulatedDisk> disks = cluster.nodes().subList(0, 3).stream().map(SimulatedNode::copyDisk).toList();
+        List<SimulatedDisk> disks = cluster.nodes().subList(0, 3).stream()
+                .map(SimulatedNode::copyDisk)
+                .toList();
         return () -> {
             cluster.nodes().forEach(SimulatedNode::kill);
             rollBack.run();

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -103,8 +102,9 @@ class RandomLossesTest {
                 cluster.runFor(ofMillis(random.nextInt(1000)));
             }
             cluster.runUntil(
-                    () -> journals.stream().allMatch(journal -> row(journal).inSync().size() == 3
-                            && row(journal).inSync().stream().allMatch(cluster.topology()::isRunning)),
+                    () -> journals.stream()
+                            .allMatch(journal -> row(journal).inSync().size() == 3
+                                    && row(journal).inSync().stream().allMatch(cluster.topology()::isRunning)),
                     ofSeconds(20));
             if (losesMetadata) {
                 rollBack.run();

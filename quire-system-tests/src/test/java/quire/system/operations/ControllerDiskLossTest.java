@@ -1,20 +1,20 @@
 package quire.system.operations;
 
-import quire.model.JournalKind;
-import quire.http.ClusterReport;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import quire.http.ClusterReport;
+import quire.model.JournalKind;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
@@ -60,10 +60,14 @@ class ControllerDiskLossTest {
         writeWhatIsKept();
         cluster.createTopic("moved", 1);
         backUpControllers();
-        List<String> journals = new ObjectMapper().readValue(cluster.quire("status", "--json").checked(), ClusterReport.class).journals().stream()
-                .filter(journal -> journal.kind() != JournalKind.GROUPS).map(journal -> "" + journal.id()).toList();
+        List<String> journals = new ObjectMapper()
+                .readValue(cluster.quire("status", "--json").checked(), ClusterReport.class).journals().stream()
+                        .filter(journal -> journal.kind() != JournalKind.GROUPS)
+                        .map(journal -> "" + journal.id())
+                        .toList();
         for (int move = 1; move <= 3; move++) {
-            cluster.quire("topic", "move", "moved", "--journal", journals.get(move % 2)).checked();
+            cluster.quire("topic", "move", "moved", "--journal", journals.get(move % 2))
+                    .checked();
             cluster.quireWithInput(move + "\n", "produce", "moved").checked();
         }
 
