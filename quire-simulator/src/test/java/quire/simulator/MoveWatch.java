@@ -12,6 +12,7 @@ import quire.model.Move;
 import quire.model.Route;
 import quire.protocol.ControlMessage;
 import quire.protocol.MoveMessage;
+import quire.protocol.PieceRepairs;
 
 /** Follows the moves that are under way, whoever asked for them: to aim faults at them, to time them, and to count. */
 final class MoveWatch {
@@ -76,8 +77,7 @@ final class MoveWatch {
                     Situation.HANDOFF_FROM_A_FOLLOWER);
             tell(Step.HANDOFF, route.from(), route.journal());
         } else if (message instanceof MoveMessage.AuditPieces audit) {
-            world.reachIf(!audit.repairs().trims().isEmpty(), Situation.LOSS_LEAVES_A_HOLE);
-            world.reachIf(!audit.repairs().restarts().isEmpty(), Situation.LOSS_LEAVES_NOTHING_TO_CONTINUE);
+            world.reachIf(!audit.repairs().equals(PieceRepairs.empty()), Situation.PIECES_REPAIRED_AFTER_A_LOSS);
         }
     }
 
