@@ -1,9 +1,10 @@
 package quire.controller.policy;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class HotPartitionPlanner {
 
     private static final int MOST_URGENCY = 4;
 
+    /** A partition that falls to this part of its rate in a second is relieving its node by itself. */
+    private static final double FADING = 0.85;
+
     /** By how much a move must lower the partition's {@linkplain NodeLoads#burden burden}. */
     private static final double LEAST_RELIEF = 0.16;
 
@@ -39,7 +43,10 @@ final class HotPartitionPlanner {
 
     record Choice(Located partition, int to) {}
 
-    private Long2IntOpenHashMap secondsWorthMoving = new Long2IntOpenHashMap();
+    /** A partition that was worth moving a second ago. */
+    private record Candidate(int seconds, long cost) {}
+
+    private Map<Long, Candidate> candidates = Map.of();
 
     /**
      * Places the partitions that must leave, the hottest first, and records that in {@code loads}.
@@ -83,8 +90,8 @@ final class HotPartitionPlanner {
             NodeLoads loads,
             Topology topology,
             Predicate<JournalRow> mayRelieve) {
-        Long2IntOpenHashMap before = secondsWorthMoving;
-        secondsWorthMoving = new Long2IntOpenHashMap();
+        Map<Long, Candidate> before = candidates;
+        candidates = new HashMap<>();
         if (targets.isEmpty()) {
             return List.of();
         }
@@ -94,8 +101,12 @@ final class HotPartitionPlanner {
             JournalRow from = topology.journal(one.journal());
             double worth = mayMove(one, from) && mayRelieve.test(from) ? worth(one, from, coolest, loads) : 0;
             if (worth > 1) {
-                int seconds = before.get(one.partition().partitionId()) + (int) Math.min(worth, MOST_URGENCY);
-                secondsWorthMoving.put(one.partition().partitionId(), seconds);
+                long id = one.partition().partitionId();
+                int seconds = (int) Math.min(worth, MOST_URGENCY);
+                if (before.get(id) instanceof Candidate earlier && one.cost() > FADING * earlier.cost()) {
+                    seconds += earlier.seconds();
+                }
+                candidates.put(id, new Candidate(seconds, one.cost()));
                 if (seconds >= PATIENCE_SECONDS) {
                     movable.add(one);
                 }

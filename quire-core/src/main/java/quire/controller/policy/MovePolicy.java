@@ -172,7 +172,7 @@ public final class MovePolicy implements BalancingPolicy {
         NodeLoads loads = loads(hot, topology);
         List<Choice> choices =
                 HotPartitionPlanner.evacuate(hot, targets, loads, topology, row -> trouble(row, topology));
-        request(choices, loads, topology, "since it shouldn't stay there");
+        request(choices, loads, topology, "from quiet or unhealthy ones");
     }
 
     /** The hot journals that can receive, and have the least trouble of those that can. */
