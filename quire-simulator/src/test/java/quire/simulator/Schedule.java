@@ -66,6 +66,7 @@ final class Schedule {
         blueprint.copyReplyBytes = blueprint.windowBytes / 4;
         if (blueprint.nodes > JournalRow.COPIES && dice.chance(0.08)) {
             blueprint.journalsPerNode = 2;
+            blueprint.pool(1, 1);
         }
         return blueprint;
     }
@@ -101,19 +102,23 @@ final class Schedule {
     private void strikeWhileBalancing(Nemesis nemesis, Clients clients) {
         world.note(() -> "PHASE skewed load");
         var partitions = cluster.createTopic("skewed", 2 * cluster.nodes().size(), Map.of("retention.ms", "5000"));
-        Skew skew = Skew.quiet(
-                cluster, Stream.generate(() -> world.oneOf(partitions)).limit(6).toList());
+        List<SimulatedPartition> written = Stream.generate(() -> world.oneOf(partitions)).limit(3).toList();
         if (world.chance(0.5)) {
             world.oneOf(cluster.nodes()).slowDisk(ofMillis(world.between(50, 150)));
         }
-        boolean replicas = world.chance(0.7);
-        world.runFor(5 * World.SECOND);
+        if (world.chance(0.3)) {
+            Skew timed = Skew.quiet(cluster, partitions.subList(partitions.size() - 4, partitions.size()));
+            world.runUntil(
+                    () -> cluster.topology().journals().stream().anyMatch(JournalRow::awaitsPreferredLeader),
+                    100 * World.MILLI,
+                    60 * World.SECOND);
+            timed.stop();
+        }
+        Skew skew = Skew.hot(cluster, written);
         world.runUntil(
-                () -> cluster.topology().journals().stream()
-                        .anyMatch(row ->
-                                replicas ? row.leaving() != JournalRow.NOBODY : row.leader() != row.preferredLeader()),
-                100 * World.MILLI,
-                60 * World.SECOND);
+                () -> written.stream().anyMatch(partition -> partition.route().hasMoved()),
+                World.MILLI,
+                3 * World.SECOND);
         nemesis.rage(world.between(3 * World.SECOND, 10 * World.SECOND));
         skew.stop();
         recover(clients);
