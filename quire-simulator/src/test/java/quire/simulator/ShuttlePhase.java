@@ -78,7 +78,11 @@ final class ShuttlePhase {
     }
 
     private boolean isAtCap() {
-        return ending == Ending.CAP && partition.pieces.count() == Piece.MAX_PIECES;
+        // The checker stops following a partition that has been in a journal whose loss was accepted.
+        long pieces = partition.keepsPromises() || !partition.isServed()
+                ? partition.pieces.count()
+                : partition.earlierPieces().size() + 1;
+        return ending == Ending.CAP && pieces == Piece.MAX_PIECES;
     }
 
     private void step() {
