@@ -123,5 +123,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
 - [reading-old-pieces](reading-old-pieces.md): reading ahead by byte position, and telling a dead replica from a busy one
 - [auditing-pieces-after-a-loss](auditing-pieces-after-a-loss.md): one repair loop for lost pieces and lost routes
+- [when-partitions-move](when-partitions-move.md): measuring heat, choosing journals, slow nodes, and new homes after growth
 - [sealing-and-continuing](sealing-and-continuing.md): pieces' ids, publishing routes, and what a seal freezes
 - [clients-during-a-move](clients-during-a-move.md): writes waited 30 ms at a move, but a consumer with other partitions waited 530

@@ -18,6 +18,15 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- Only for the classes that ask for it. A properties file would reach other modules through the test jar. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
       <!-- The simulator reuses the simulated disk. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -84,7 +84,8 @@ final class ModelTraffic {
             if (!(leaders.get(row.id()) instanceof Leader leader && leader.epoch() == row.epoch())) {
                 leaders.put(row.id(), new Leader(row.epoch(), newMeter(row.id())));
                 // Nodes' windows end at different moments, so some report a change before others.
-                IntStream.range(0, row.leader() % 4).forEach(_ -> meter(row.id()).tick());
+                IntStream.range(0, row.leader() % 4)
+                        .forEach(_ -> meter(row.id()).tick());
             }
         }
         for (Route route : routes) {

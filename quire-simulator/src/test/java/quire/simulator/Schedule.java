@@ -102,7 +102,8 @@ final class Schedule {
     private void strikeWhileBalancing(Nemesis nemesis, Clients clients) {
         world.note(() -> "PHASE skewed load");
         var partitions = cluster.createTopic("skewed", 2 * cluster.nodes().size(), Map.of("retention.ms", "5000"));
-        List<SimulatedPartition> written = Stream.generate(() -> world.oneOf(partitions)).limit(3).toList();
+        List<SimulatedPartition> written =
+                Stream.generate(() -> world.oneOf(partitions)).limit(3).toList();
         if (world.chance(0.5)) {
             world.oneOf(cluster.nodes()).slowDisk(ofMillis(world.between(50, 150)));
         }

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import quire.model.AdminCommand;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
@@ -22,7 +20,6 @@ import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 import quire.simulator.Skew;
 
-@Execution(ExecutionMode.CONCURRENT)
 class MovePolicyTest {
     private static SimulatedCluster cluster(int nodes) {
         return SimulatedCluster.withNodes(nodes).pool(2, 2).start();
