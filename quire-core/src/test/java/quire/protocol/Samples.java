@@ -129,7 +129,8 @@ final class Samples {
                     case "int", "Integer" -> out.int32(n);
                     case "long", "Long" -> out.int64(n);
                     case "String" -> out.string(zero ? "" : "s" + n);
-                    case "byte[]" -> out.bytes(new byte[zero ? 0 : Batches.HEADER_BYTES + n]);
+                    // Short however many kinds there are, or random damage would seldom hit anything but filler.
+                    case "byte[]" -> out.bytes(new byte[zero ? 0 : Batches.HEADER_BYTES + n % 64]);
                     default -> throw new AssertionError("no sample for " + type);
                 });
     }
