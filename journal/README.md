@@ -73,6 +73,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 ## The shape of the code
 
 - [untangling-the-broker](untangling-the-broker.md): what replaced the shared context, and how equal traces showed that behaviour stayed
+- [untangling-storage](untangling-storage.md): which way the log and the index depend on each other, and what replaced the shared parts
 - [formats-that-can-evolve](formats-that-can-evolve.md): structures that grow at the end, measured against protobuf
 
 ## Threads and CPU

@@ -38,7 +38,7 @@ public interface Store {
      */
     void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen);
 
-    /** Called about ten times a second, to start checkpoints, splitting and scrubbing. Writes nothing when idle. */
+    /** Called about ten times a second, to start checkpoints, rewriting and scrubbing. Writes nothing when idle. */
     void tick(long nowMillis);
 
     /** Whether the disk is so far behind that nothing more should be appended for now. Appends still work. */
@@ -61,7 +61,7 @@ public interface Store {
     enum Space {
         ENOUGH,
         LOW,
-        /** Tenants' batches and copies must be refused. Groups, control entries and splitting use what is left. */
+        /** Tenants' batches and copies must be refused. Groups, control entries and rewriting use what is left. */
         FULL
     }
 

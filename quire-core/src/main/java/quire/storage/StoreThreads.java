@@ -8,6 +8,6 @@ import java.util.concurrent.Executor;
  *
  * @param engine the thread that calls the store; never blocked
  * @param flusher writes and flushes the log
- * @param background writes checkpoints, merges the index, splits and scrubs, all in short steps
+ * @param background writes checkpoints, merges the index, rewrites and scrubs, all in short steps
  */
 public record StoreThreads(Executor engine, Executor flusher, Executor background) {}

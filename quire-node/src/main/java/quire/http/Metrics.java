@@ -148,7 +148,7 @@ final class Metrics {
         out.histogram("quire.flush.latency.seconds", store.flushLatency(), "Writing and flushing the node's log.");
         String written = "Written to disk: to the log, by splitting and merging, and to indexes and checkpoints.";
         out.counter("quire.disk.written.bytes", store.logBytes(), written, "purpose", "log");
-        out.counter("quire.disk.written.bytes", store.splitBytes(), written, "purpose", "split");
+        out.counter("quire.disk.written.bytes", store.rewrittenBytes(), written, "purpose", "split");
         out.counter("quire.disk.written.bytes", store.indexBytes(), written, "purpose", "index");
         out.counter("quire.disk.read.bytes", store.readBytes(), "Read from disk.");
         out.counter("quire.damaged.ranges", store.damagedRanges(), "Stretches of data that failed their checksum.");

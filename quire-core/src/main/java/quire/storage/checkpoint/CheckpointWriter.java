@@ -113,7 +113,7 @@ public final class CheckpointWriter {
         return false;
     }
 
-    /** A disk that has harmed one file has likely harmed more, so each new doubt has the pair compared in full. */
+    /** A disk that has harmed one file has likely harmed more, so each new sign of damage has the pair compared in full. */
     private void compareFiles() {
         if (comparedAtHealthVersion == index.health().version()) {
             pair.compareSome();

@@ -16,9 +16,9 @@ import quire.storage.runtime.TaskRunner;
  *
  * <ol>
  *   <li>The background thread notes which files are in use, and which are {@link RetiredFiles}.
- *   <li>The engine thread notes the replicas' states. They are no older than the trims that made the trash.
+ *   <li>The engine thread notes the replicas' states. They are no older than the trims that retired those files.
  *   <li>The log is flushed up to that moment.
- *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the trash.
+ *   <li>The background thread moves the memtables to the index, writes the checkpoint and deletes the retired files.
  * </ol>
  */
 public final class Checkpointer {

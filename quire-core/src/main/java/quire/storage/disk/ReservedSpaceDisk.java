@@ -9,7 +9,7 @@ import quire.storage.StoreConfig;
 
 /**
  * A disk with space put by, in files of zeros. When a write finds the disk full, whoever filled it, they are given up
- * one by one, so that retention can still be recorded and splitting can still free more than it takes.
+ * one by one, so that retention can still be recorded and rewriting can still free more than it takes.
  *
  * <p>An open store reaches its disk only through this, so it is also where reads get past {@link BadSectors}.
  */

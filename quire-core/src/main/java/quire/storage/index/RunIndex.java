@@ -19,7 +19,7 @@ import quire.storage.runtime.StoreCounters;
 
 /**
  * The on-disk index of committed batches, by replica, partition and offset: a stack of {@link IndexRun}s, one from each
- * checkpoint or split. A run is merged with all newer ones once they are twice its size together, so their number grows
+ * checkpoint or rewrite. A run is merged with all newer ones once they are twice its size together, so their number grows
  * with the logarithm of the data. Entries are never deleted one by one: they die as {@code ReplicaRegistry} says, and merges
  * shed them.
  *

@@ -57,7 +57,7 @@ public final class IndexRebuild {
         return true;
     }
 
-    /** A file that was split meanwhile needs nothing: splitting indexes what it writes. */
+    /** A file that was rewritten meanwhile needs nothing: rewriting indexes what it writes. */
     private void index(DataFile file, StoreSnapshot snapshot) throws IOException {
         TablesOfContents.Use<IndexRun> add = entries -> index.add(entries.filter(isLive));
         if (!snapshot.isClosed(file)) {

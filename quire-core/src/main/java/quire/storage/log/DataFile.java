@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file of {@link LogRecord}s: a segment of the log, or a file sorted by partition that splitting wrote.
+ * A file of {@link LogRecord}s: a segment of the log, or a file sorted by partition that rewriting wrote.
  *
  * <p>Every byte of every data file has its own <i>address</i>, which no other byte in use shares. The log's count up from zero and
  * the sorted files' from {@link #FIRST_SORTED_ADDRESS}.
@@ -69,7 +69,7 @@ public final class DataFile {
         length = endAddress - address;
     }
 
-    /** A damaged file is split as soon as may be. That leaves holes in the index, which the {@code HoleAudit} reports. */
+    /** A damaged file is rewritten as soon as may be. That leaves holes in the index, which the {@code HoleAudit} reports. */
     public void markDamaged() {
         damaged = true;
     }

@@ -202,7 +202,7 @@ final class StoreAssembler {
         return new StoreStats(
                 counters.flushLatency.snapshot(),
                 counters.logBytes.sum(),
-                counters.splitBytes.sum(),
+                counters.rewrittenBytes.sum(),
                 counters.indexBytes.sum(),
                 counters.readBytes.sum(),
                 counters.damagedRanges.sum(),

@@ -28,7 +28,7 @@ public final class FileUsage {
         this.liveBatchBytes = file.length();
     }
 
-    /** What splitting it would write. */
+    /** What rewriting it would write. */
     long liveBytes() {
         return liveBytes;
     }

@@ -25,7 +25,7 @@ import quire.storage.log.StoreSnapshot;
 import quire.storage.log.TablesOfContents;
 
 /**
- * Frees the space of dead batches, by deleting and splitting data files. The background thread's.
+ * Frees the space of dead batches, by deleting and rewriting data files. The background thread's.
  *
  * <p>The replicas know exactly how many bytes they retain, but not in which files. So while the files' last surveys add
  * up to much more than that, it surveys them in turn, and otherwise it does nothing. Since "much" is a share of what is
@@ -48,7 +48,7 @@ public final class Reclaimer {
     private final RewritePolicy policy;
     /** The settled files, oldest first. */
     private final Map<DataFile, FileUsage> settled = new LinkedHashMap<>();
-    /** The same, least recently surveyed first, but for those being split. */
+    /** The same, least recently surveyed first, but for those being rewritten. */
     private final SequencedSet<FileUsage> surveyOrder = new LinkedHashSet<>();
 
     /** Those of them that have had no survey yet. */
@@ -67,7 +67,7 @@ public final class Reclaimer {
     /** In the settled files, as of their last surveys. Headers count as dead. */
     private long locatedDeadBytes;
 
-    /** All the files' size at the last tick, and as splitting has changed it since. */
+    /** All the files' size at the last tick, and as rewriting has changed it since. */
     private long fileBytes;
 
     private long budgetBytes;
@@ -100,7 +100,7 @@ public final class Reclaimer {
         this.unsettled = new LinkedHashSet<>(files.all());
     }
 
-    /** Takes in newly settled files, and allows splitting as much as the log has written, and some more. */
+    /** Takes in newly settled files, and allows rewriting as much as the log has written, and some more. */
     public void tick(StoreSnapshot snapshot) {
         for (DataFile segment : files.segmentsFrom(nextSegmentAddress)) {
             unsettled.add(segment);
@@ -126,7 +126,7 @@ public final class Reclaimer {
         surveyOrder.addLast(usage);
     }
 
-    /** Has the file deleted or split. Returns false if it can't be yet, because it holds uncommitted entries. */
+    /** Has the file deleted or rewritten. Returns false if it can't be yet, because it holds uncommitted entries. */
     boolean condemn(DataFile file, StoreSnapshot snapshot) throws IOException {
         FileUsage usage = settled.get(file);
         if (usage != null) {
@@ -153,7 +153,7 @@ public final class Reclaimer {
         try {
             return stepRewrite(snapshot, isShortOfSpace) || surveyed;
         } catch (DiskFullException | DamagedRunException e) {
-            LOG.warn("Splitting is put off: {}", e.getMessage());
+            LOG.warn("Rewriting is put off: {}", e.getMessage());
             if (rewrite != null) {
                 rewrite.abandon();
             }

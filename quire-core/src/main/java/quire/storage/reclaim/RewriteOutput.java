@@ -58,7 +58,7 @@ public final class RewriteOutput {
 
     void add(IndexEntry entry, LogRecord record) throws IOException {
         output().add(entry, record, Objects.requireNonNull(files.holding(entry.address())));
-        counters.splitBytes.add(record.length());
+        counters.rewrittenBytes.add(record.length());
     }
 
     void sync() throws IOException {

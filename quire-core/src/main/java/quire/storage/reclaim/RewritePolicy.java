@@ -9,7 +9,7 @@ import quire.storage.StoreConfig;
 import quire.storage.log.StoreSnapshot;
 
 /**
- * Chooses the data files to split next. Copying a byte that is about to die is a waste, so it waits as long as space
+ * Chooses the data files to rewrite next. Copying a byte that is about to die is a waste, so it waits as long as space
  * allows, and then takes the emptiest files.
  */
 final class RewritePolicy {

@@ -84,7 +84,7 @@ public final class SpaceGauge {
         long lowBelow = warnBelow + (wasLow ? margin / 4 : 0);
         // An operator is warned a while before any tenant is refused.
         long scarceBelow = warnBelow - (warnBelow - margin) / 4;
-        // Consumer groups may use all that is free and half of the spare reserve. The other half is for splitting.
+        // Consumer groups may use all that is free and half of the spare reserve. The other half is for rewriting.
         long keptBytes = (long) ReservedSpaceDisk.spareOf(wantedPieces()) * config.reservePieceBytes() / 2;
         long groupBytes = balance + (long) reserve.sparePieces() * config.reservePieceBytes() - keptBytes;
         boolean isFull = reserve.takeDrawnOn()

@@ -159,7 +159,7 @@ public final class TopicEraser {
         return false;
     }
 
-    /** A split that is under way may have copied a batch before it died, into a file that isn't listed yet. */
+    /** A rewrite that is under way may have copied a batch before it died, into a file that isn't listed yet. */
     private boolean mayList(Sweep under, StoreSnapshot snapshot) {
         long clean = under.cleanAddress;
         boolean hasSettled = snapshot.pinned().stream().noneMatch(file -> file.address() < clean)

@@ -26,7 +26,7 @@ import quire.storage.log.RecordReader;
  * Answers reads of one replica, on any thread and without locks.
  *
  * <p>The replica's state says which offsets must exist, so a hole in the index is noticed like a bad checksum is. But a
- * read may also just have raced with a trim, a checkpoint or a split, so it is repeated until nothing moved under it.
+ * read may also just have raced with a trim, a checkpoint or a rewrite, so it is repeated until nothing moved under it.
  */
 public final class PartitionReader {
     private static final int BATCHES_WALKED = 16;

@@ -204,7 +204,7 @@ public final class StoredReplica implements Replica {
         tail.install(state, transfer, installAddress);
     }
 
-    /** Writes the uncommitted entries again, so that the damaged segment that held some of them can be split. */
+    /** Writes the uncommitted entries again, so that the damaged segment that held some of them can be rewritten. */
     public void rewriteUncommitted() {
         List<Entry> entries =
                 LongStream.range(committedEnd(), end()).mapToObj(this::entry).toList();

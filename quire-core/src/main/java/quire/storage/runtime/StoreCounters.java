@@ -7,7 +7,7 @@ import quire.model.Histogram;
 public final class StoreCounters {
     public final Histogram.Recorder flushLatency = new Histogram.Recorder();
     public final LongAdder logBytes = new LongAdder();
-    public final LongAdder splitBytes = new LongAdder();
+    public final LongAdder rewrittenBytes = new LongAdder();
     public final LongAdder indexBytes = new LongAdder();
     public final LongAdder readBytes = new LongAdder();
     public final LongAdder damagedRanges = new LongAdder();

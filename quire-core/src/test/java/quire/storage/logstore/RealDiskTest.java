@@ -70,7 +70,7 @@ class RealDiskTest {
                 results.add(readers.submit(() -> readUntil(done, replica, random)));
             }
             try {
-                for (long round = 0; running.store.stats().splitBytes() < 500_000; round++) {
+                for (long round = 0; running.store.stats().rewrittenBytes() < 500_000; round++) {
                     long nowMillis = 100 * round;
                     running.call(() -> produceRound(running.store, journal, nowMillis));
                     Thread.sleep(1);

@@ -27,7 +27,7 @@ class SpaceTest {
 
         StoreStats stats = workload.store().stats();
         assertThat(workload.disk().usedBytes()).isLessThan(workload.retainedBytes() * 3 / 2 + 8 * 32 * 1024);
-        assertThat(stats.splitBytes()).isPositive().isLessThan(stats.logBytes() / 5);
+        assertThat(stats.rewrittenBytes()).isPositive().isLessThan(stats.logBytes() / 5);
         assertThat(workload.disk().list()).hasSizeLessThan(100);
         workload.checkEverything();
     }

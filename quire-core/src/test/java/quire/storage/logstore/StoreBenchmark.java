@@ -117,7 +117,7 @@ public final class StoreBenchmark {
                     stats.usedBytes() >> 20,
                     stats.files(),
                     stats.logBytes() >> 20,
-                    stats.splitBytes() >> 20,
+                    stats.rewrittenBytes() >> 20,
                     stats.indexBytes() >> 20,
                     stats.flushLatency().sumMicros() / stats.flushLatency().count());
         }
