@@ -4,11 +4,13 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import quire.model.Entry;
 import quire.model.Handoff;
+import quire.model.Payload.ProducerCutoff;
 import quire.model.Route;
 import quire.model.SealedPiece;
 
-/** Works out what sealed pieces pass to their successors. */
+/** Works out what sealed pieces pass to their successors, and has the successors take on the producers. */
 public final class Handoffs {
     /** Keeps a handoff smaller than the largest batch. Only the producers that wrote last can still be retrying. */
     static final int MAX_PRODUCERS = 8192;
@@ -38,6 +40,26 @@ public final class Handoffs {
                 .map(each ->
                         handoff(each.route, each.piece, producers.getOrDefault(each.piece.id(), List.of()), nowMillis))
                 .toList();
+    }
+
+    /** Takes on the handoffs' producers as if they had written in this entry. Rows of long-dropped pieces with their ids go. */
+    static void adoptProducers(List<Handoff> handoffs, Entry entry, ProducerTable table) {
+        table.expire(
+                handoffs.stream()
+                        .map(handoff -> new ProducerCutoff(handoff.route().pieceId(), entry.position()))
+                        .toList(),
+                _ -> {});
+        for (Handoff handoff : handoffs) {
+            int rank = 0;
+            for (Handoff.Producer producer : handoff.producers()) {
+                long[] batches =
+                        producer.batches().stream().mapToLong(Long::longValue).toArray();
+                table.put(
+                        new ProducerKey(handoff.route().pieceId(), producer.id()),
+                        new ProducerHistory((short) producer.epoch(), entry.position(), entry.timeMillis(), batches),
+                        ++rank);
+            }
+        }
     }
 
     private static Handoff handoff(Route route, Partition sealed, List<Handoff.Producer> producers, long nowMillis) {

@@ -2,10 +2,7 @@ package quire.partition;
 
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
@@ -16,8 +13,6 @@ import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;
 import quire.model.Handoff;
-import quire.model.MalformedException;
-import quire.model.OffsetRange;
 import quire.model.PartitionMap;
 import quire.model.Payload;
 import quire.model.Piece;
@@ -25,8 +20,6 @@ import quire.model.Route;
 
 /** The partitions of one journal after its entries before {@link #position}. The engine thread changes it. */
 public final class JournalState {
-    private static final int PARTITIONS_READ_AT_ONCE = 128;
-
     private final PartitionMap<Partition> partitions = new PartitionMap<>();
     private final ProducerTable producers = new ProducerTable();
     private final EpochStarts epochStarts = new EpochStarts();
@@ -199,7 +192,7 @@ public final class JournalState {
     }
 
     private void continuePieces(Entry entry, List<Handoff> handoffs) {
-        producers.adopt(handoffs, entry);
+        Handoffs.adoptProducers(handoffs, entry, producers);
         for (Handoff handoff : handoffs) {
             long id = handoff.route().pieceId();
             if (partitions.get(id) != null) {
@@ -236,81 +229,30 @@ public final class JournalState {
         }
     }
 
-    /** The retained offsets of this state that an earlier state of the same journal had not reached. */
-    public List<OffsetRange> rangesBeyond(JournalState earlier) {
-        return partitions.values().stream()
-                .map(p ->
-                        new OffsetRange(p.id(), Math.max(p.startOffset(), earlier.nextOffset(p.id())), p.nextOffset()))
-                .filter(range -> range.from() < range.to())
-                .sorted(Comparator.comparingLong(OffsetRange::partitionId))
-                .toList();
-    }
-
-    /** What a later state of the same journal has trimmed or deleted, of all that this one retains. */
-    public List<Payload.Trim> trimsToward(JournalState later) {
-        List<Payload.Trim> trims = new ArrayList<>();
-        for (Partition held : later.position > position ? partitions.values() : List.<Partition>of()) {
-            Partition then = later.partition(held.id());
-            Payload.Trim trim = then == null || then.startOffset() >= held.nextOffset()
-                    ? new Payload.Trim(
-                            held.id(), held.nextOffset(), held.bytesEver(), held.oldestMillis(), held.lastEpoch())
-                    : new Payload.Trim(
-                            held.id(),
-                            then.startOffset(),
-                            then.bytesEver() - then.retainedBytes(),
-                            then.oldestMillis(),
-                            then.startEpoch());
-            if (trim.startOffset() > held.startOffset()) {
-                trims.add(trim);
-            }
-        }
-        return trims;
-    }
-
     /** The whole state, for {@link #decode}. */
     public byte[] encode() {
         ByteWriter out = new ByteWriter();
         producers.writeAll(out);
-        return finishEncoding(out, partitions.values(), List.of());
+        writePosition(out);
+        PartitionCodec.writeAll(partitions, out);
+        return out.toArray();
     }
 
     /** What changed since the last call, or since decoding, for {@link #applyChanges}. Idle partitions cost nothing. */
     public byte[] takeChanges() {
-        List<Partition> changed = new ArrayList<>();
-        List<Long> deleted = new ArrayList<>();
-        changedPartitions.forEach((long id) -> {
-            Partition partition = partitions.get(id);
-            if (partition == null) {
-                deleted.add(id);
-            } else {
-                changed.add(partition);
-            }
-        });
-        changedPartitions = new LongOpenHashSet();
         ByteWriter out = new ByteWriter();
         producers.writeChanges(out);
-        return finishEncoding(out, changed, deleted);
+        writePosition(out);
+        PartitionCodec.writeChanges(partitions, changedPartitions, out);
+        changedPartitions = new LongOpenHashSet();
+        return out.toArray();
     }
 
-    /** The producers' rows come first, so that {@link #decode} can add up their size at a glance. */
-    private byte[] finishEncoding(ByteWriter out, List<Partition> present, List<Long> deleted) {
-        long[] words = new long[Partition.WORDS * present.size()];
-        for (int i = 0; i < present.size(); i++) {
-            present.get(i).write(words, Partition.WORDS * i);
-        }
+    /** It follows the producers' rows, which come first so that {@link #decode} can add up their size at a glance. */
+    private void writePosition(ByteWriter out) {
         epochStarts.write(out);
         metadataSeen.write(out);
-        return out.int64(position)
-                .int32(epoch)
-                .int64(timeMillis)
-                .list(deleted, (id, o) -> o.int64(id))
-                .words(LongBuffer.wrap(words))
-                .list(
-                        present.stream()
-                                .filter(partition -> !partition.piece().equals(Piece.FIRST))
-                                .toList(),
-                        (partition, o) -> o.int64(partition.id()).struct(partition.piece(), Piece::write))
-                .toArray();
+        out.int64(position).int32(epoch).int64(timeMillis);
     }
 
     public static JournalState decode(byte[] encoded) {
@@ -341,39 +283,6 @@ public final class JournalState {
         position = in.int64();
         epoch = in.int32();
         timeMillis = in.int64();
-        for (int deleted = in.count(); deleted > 0; deleted--) {
-            remove(in.int64());
-        }
-        readPartitions(in.words());
-        for (int pieces = in.count(); pieces > 0; pieces--) {
-            if (!(partitions.get(in.int64()) instanceof Partition partition)) {
-                throw new MalformedException("a piece has no partition");
-            }
-            partition.setPiece(in.struct(Piece::read));
-        }
-    }
-
-    private void readPartitions(LongBuffer encoded) {
-        if (encoded.remaining() % Partition.WORDS != 0) {
-            throw new MalformedException("the last partition is incomplete");
-        }
-        partitions.expect(encoded.remaining() / Partition.WORDS);
-        long[] words = new long[Math.min(encoded.remaining(), PARTITIONS_READ_AT_ONCE * Partition.WORDS)];
-        while (encoded.hasRemaining()) {
-            int count = Math.min(encoded.remaining(), words.length);
-            encoded.get(words, 0, count);
-            for (int at = 0; at < count; at += Partition.WORDS) {
-                readPartition(words, at);
-            }
-        }
-    }
-
-    private void readPartition(long[] words, int at) {
-        Partition partition = partitions.get(words[at]);
-        if (partition == null) {
-            partition = new Partition(words[at]);
-            partitions.put(words[at], partition);
-        }
-        retainedBytes += partition.read(words, at);
+        retainedBytes += PartitionCodec.read(in, partitions);
     }
 }

@@ -114,27 +114,7 @@ public final class ProducerTable {
         return found;
     }
 
-    /** Takes on the handoffs' producers as if they had written in this entry. Rows of long-dropped pieces with their ids go. */
-    void adopt(List<Handoff> handoffs, Entry entry) {
-        expire(
-                handoffs.stream()
-                        .map(handoff -> new ProducerCutoff(handoff.route().pieceId(), entry.position()))
-                        .toList(),
-                _ -> {});
-        for (Handoff handoff : handoffs) {
-            int rank = 0;
-            for (Handoff.Producer producer : handoff.producers()) {
-                long[] batches =
-                        producer.batches().stream().mapToLong(Long::longValue).toArray();
-                put(
-                        new ProducerKey(handoff.route().pieceId(), producer.id()),
-                        new ProducerHistory((short) producer.epoch(), entry.position(), entry.timeMillis(), batches),
-                        ++rank);
-            }
-        }
-    }
-
-    private void put(ProducerKey key, ProducerHistory history, int rank) {
+    void put(ProducerKey key, ProducerHistory history, int rank) {
         int length = BATCHES + history.batches().length;
         makeRoom(length);
         words[end + PARTITION] = key.partitionId();

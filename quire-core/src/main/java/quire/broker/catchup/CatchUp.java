@@ -5,6 +5,7 @@ import quire.broker.replica.LocalJournal;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.partition.JournalState;
+import quire.partition.StateDiff;
 import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.State;
 import quire.protocol.CopyMessage.WantState;
@@ -44,7 +45,7 @@ public final class CatchUp {
     public void onState(State state) {
         if (target == null) {
             target = JournalState.decode(state.encoded());
-            puller.want(target.rangesBeyond(journal.replica().state()), target.position());
+            puller.want(StateDiff.rangesAdded(journal.replica().state(), target), target.position());
         }
         proceed();
     }

@@ -13,6 +13,7 @@ import quire.model.Entry;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.partition.JournalState;
+import quire.partition.StateDiff;
 import quire.storage.BatchInfo;
 import quire.storage.Replica;
 import quire.storage.index.IndexEntry;
@@ -170,7 +171,7 @@ public final class StoredReplica implements Replica {
     @Override
     public void trimEarly(JournalState later) {
         // No record is needed: the checkpoint that lets the files be deleted has the trims.
-        contents.trimEarly(state().trimsToward(later));
+        contents.trimEarly(StateDiff.trimsMade(state(), later));
     }
 
     @Override

@@ -16,6 +16,7 @@ import quire.model.Entry;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.partition.JournalState;
+import quire.partition.StateDiff;
 import quire.storage.Replica;
 import quire.storage.Store;
 
@@ -115,7 +116,7 @@ final class ModelledJournal {
         for (int i = 0; i < entriesAhead; i++) {
             extend(ahead, somePayload(ahead));
         }
-        for (OffsetRange range : ahead.state().rangesBeyond(replica().state())) {
+        for (OffsetRange range : StateDiff.rangesAdded(replica().state(), ahead.state())) {
             replica().storeCopies(ahead.read(range));
             pause.run();
         }

@@ -1,0 +1,43 @@
+package quire.partition;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+
+/** Compares two states of one journal, for a replica that is behind. */
+public final class StateDiff {
+    private StateDiff() {}
+
+    /** The retained offsets of a state that an earlier one of the same journal had not reached. */
+    public static List<OffsetRange> rangesAdded(JournalState earlier, JournalState later) {
+        return later.partitions().stream()
+                .map(p ->
+                        new OffsetRange(p.id(), Math.max(p.startOffset(), earlier.nextOffset(p.id())), p.nextOffset()))
+                .filter(range -> range.from() < range.to())
+                .sorted(Comparator.comparingLong(OffsetRange::partitionId))
+                .toList();
+    }
+
+    /** What a later state of the same journal has trimmed or deleted, of all that the earlier one retains. */
+    public static List<Payload.Trim> trimsMade(JournalState earlier, JournalState later) {
+        List<Payload.Trim> trims = new ArrayList<>();
+        for (Partition held : later.position() > earlier.position() ? earlier.partitions() : List.<Partition>of()) {
+            Partition then = later.partition(held.id());
+            Payload.Trim trim = then == null || then.startOffset() >= held.nextOffset()
+                    ? new Payload.Trim(
+                            held.id(), held.nextOffset(), held.bytesEver(), held.oldestMillis(), held.lastEpoch())
+                    : new Payload.Trim(
+                            held.id(),
+                            then.startOffset(),
+                            then.bytesEver() - then.retainedBytes(),
+                            then.oldestMillis(),
+                            then.startEpoch());
+            if (trim.startOffset() > held.startOffset()) {
+                trims.add(trim);
+            }
+        }
+        return trims;
+    }
+}
