@@ -66,8 +66,7 @@ public final class Credentials {
         return shared;
     }
 
-    @Nullable
-    Identity of(List<String> tenants) {
+    public @Nullable Identity of(List<String> tenants) {
         if (shared == null || tenants.size() != 1 || passwordsByTenant.isEmpty()) {
             return shared;
         }

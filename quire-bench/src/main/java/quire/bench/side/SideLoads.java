@@ -1,5 +1,6 @@
 package quire.bench.side;
 
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,6 +43,9 @@ public final class SideLoads implements AutoCloseable {
         if (options.groups > 0) {
             loads.put("groups", new GroupCommits(this, options.groups, options.commitInterval));
         }
+        if (options.idleGroups > 0) {
+            loads.put("idleGroups", new IdleGroups(this, options));
+        }
         if (options.producerChurn > 0) {
             loads.put("producerChurn", new ProducerChurn(this, options.producerChurn, nodes));
         }
@@ -71,6 +75,10 @@ public final class SideLoads implements AutoCloseable {
     /** A client with connections of its own. */
     Caller newCaller() {
         return new Caller(network.nextLoop(), workload.credentials().shared(), workload.requestTimeout);
+    }
+
+    EventLoop nextLoop() {
+        return network.nextLoop();
     }
 
     @Override

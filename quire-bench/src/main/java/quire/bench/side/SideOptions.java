@@ -35,6 +35,18 @@ public final class SideOptions {
     int groups;
 
     @Option(
+            names = "--idle-groups",
+            paramLabel = "N",
+            description = "Groups of one consumer that polls, heartbeats and commits, but has nothing to read.")
+    int idleGroups;
+
+    @Option(
+            names = "--idle-classic-share",
+            paramLabel = "FRACTION",
+            description = "The idle groups that use the classic protocol rather than the consumer one.")
+    double idleClassicShare = 0.5;
+
+    @Option(
             names = "--commit-interval",
             paramLabel = "TIME",
             converter = Span.class,
@@ -82,10 +94,11 @@ public final class SideOptions {
     int neighbourBacklogMib = 1024;
 
     public boolean any() {
-        return groups > 0 || producerChurn > 0 || monitorInterval != null || backlogReaders > 0 || neighbour != null;
+        return groups > 0 || idleGroups > 0 || producerChurn > 0 || monitorInterval != null || backlogReaders > 0 || neighbour != null;
     }
 
     public void validate() {
+        Workload.require(idleClassicShare >= 0 && idleClassicShare <= 1, "--idle-classic-share must be from 0 to 1");
         Workload.require(
                 commitInterval.isPositive() && (monitorInterval == null || monitorInterval.isPositive()),
                 "--commit-interval and --monitor must be positive");

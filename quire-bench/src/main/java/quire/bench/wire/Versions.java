@@ -7,17 +7,22 @@ import org.apache.kafka.common.protocol.ApiKeys;
 
 /** The one version of each request that the generator speaks, so that every broker is sent the same bytes. */
 final class Versions {
-    static final Map<ApiKeys, Short> SPOKEN = new EnumMap<>(Map.of(
-            ApiKeys.API_VERSIONS, (short) 3,
-            ApiKeys.PRODUCE, (short) 13,
-            ApiKeys.FETCH, (short) 17,
-            ApiKeys.LIST_OFFSETS, (short) 6,
-            ApiKeys.METADATA, (short) 12,
-            ApiKeys.CREATE_TOPICS, (short) 7,
-            ApiKeys.INIT_PRODUCER_ID, (short) 4,
-            ApiKeys.FIND_COORDINATOR, (short) 4,
-            ApiKeys.OFFSET_COMMIT, (short) 8,
-            ApiKeys.OFFSET_FETCH, (short) 8));
+    static final Map<ApiKeys, Short> SPOKEN = new EnumMap<>(Map.ofEntries(
+            Map.entry(ApiKeys.API_VERSIONS, (short) 3),
+            Map.entry(ApiKeys.PRODUCE, (short) 13),
+            Map.entry(ApiKeys.FETCH, (short) 17),
+            Map.entry(ApiKeys.LIST_OFFSETS, (short) 6),
+            Map.entry(ApiKeys.METADATA, (short) 12),
+            Map.entry(ApiKeys.CREATE_TOPICS, (short) 7),
+            Map.entry(ApiKeys.INIT_PRODUCER_ID, (short) 4),
+            Map.entry(ApiKeys.FIND_COORDINATOR, (short) 4),
+            Map.entry(ApiKeys.OFFSET_COMMIT, (short) 9),
+            Map.entry(ApiKeys.OFFSET_FETCH, (short) 8),
+            Map.entry(ApiKeys.JOIN_GROUP, (short) 9),
+            Map.entry(ApiKeys.SYNC_GROUP, (short) 5),
+            Map.entry(ApiKeys.HEARTBEAT, (short) 4),
+            Map.entry(ApiKeys.LEAVE_GROUP, (short) 5),
+            Map.entry(ApiKeys.CONSUMER_GROUP_HEARTBEAT, (short) 1)));
 
     private Versions() {}
 

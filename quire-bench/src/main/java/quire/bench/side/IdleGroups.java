@@ -1,0 +1,170 @@
+package quire.bench.side;
+
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.jspecify.annotations.Nullable;
+import quire.bench.wire.Caller;
+import quire.bench.wire.Cluster;
+import quire.bench.wire.Connection;
+import quire.bench.wire.Identity;
+import quire.bench.wire.Pause;
+
+/**
+ * Groups of one consumer each, on topics that nobody writes to. Each sends what an idle Java consumer does: long polls to
+ * its partitions' leaders, and heartbeats and commits of the same offsets on another connection, to its coordinator. The
+ * wait that is recorded is a commit's.
+ */
+final class IdleGroups extends SideLoad {
+    /** The groups join evenly over this time, which also spreads their later requests. */
+    private static final Duration JOINING = Duration.ofSeconds(15);
+
+    private static final long METADATA_MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    private final int groups;
+    private final double classicShare;
+    private final long commitNanos;
+
+    IdleGroups(SideLoads shared, SideOptions options) {
+        super(shared);
+        groups = options.idleGroups;
+        classicShare = options.idleClassicShare;
+        commitNanos = options.commitInterval.toNanos();
+        shared.cluster.create(IntStream.range(0, Math.min(groups, shared.layout.tenants()))
+                .mapToObj(this::topicOf)
+                .toList());
+        // This makes a new cluster create its offsets topic.
+        shared.cluster.coordinatorOf(topicOf(0).name());
+    }
+
+    private Cluster.Topic topicOf(int tenant) {
+        Cluster.Topic written = shared.layout.topic(tenant);
+        return new Cluster.Topic(written.name() + "-idle", written.partitions(), written.retention());
+    }
+
+    @Override
+    void begin(long measureFrom) {
+        long start = System.nanoTime();
+        long joiningNanos = Math.min(JOINING.toNanos(), measureFrom - start);
+        for (int number = 0; number < groups; number++) {
+            var consumer = new IdleConsumer(number);
+            long joinAt = start + joiningNanos * number / groups;
+            spawn(() -> {
+                if (awaitDue(joinAt)) {
+                    consumer.run();
+                }
+            });
+        }
+    }
+
+    private final class IdleConsumer {
+        private final String topic;
+        private final String groupId;
+        private final boolean isClassic;
+        private final EventLoop loop = shared.nextLoop();
+        private final @Nullable Identity identity;
+        private final List<EmptyPolls> polls = new ArrayList<>();
+        private long lookUpAt;
+
+        IdleConsumer(int number) {
+            int tenant = number % shared.layout.tenants();
+            topic = topicOf(tenant).name();
+            groupId = topic + "-group" + number;
+            isClassic = (int) ((number + 1) * classicShare) > (int) (number * classicShare);
+            identity = shared.workload.credentials().of(List.of(shared.layout.tenantName(tenant)));
+        }
+
+        void run() {
+            try (var caller = new Caller(loop, identity, shared.workload.requestTimeout)) {
+                MetadataResponseTopic described = startPolls();
+                while (running()) {
+                    InetSocketAddress coordinator = shared.cluster.coordinatorOf(groupId);
+                    var member = new LoneMember(caller, coordinator, groupId, described, isClassic);
+                    boolean stayed = member.join() && stay(member);
+                    member.leave();
+                    if (!stayed) {
+                        backOff();
+                    }
+                }
+            } finally {
+                stopPolls();
+            }
+        }
+
+        /** Until the trial ends. False if it must join again. */
+        private boolean stay(LoneMember member) {
+            count("joins", 1);
+            long heartbeatAt = System.nanoTime() + member.heartbeatNanos();
+            long commitAt = System.nanoTime() + commitNanos;
+            while (awaitDue(commitAt - heartbeatAt < 0 ? commitAt : heartbeatAt)) {
+                if (commitAt - heartbeatAt < 0) {
+                    if (!member.commit()) {
+                        return false;
+                    }
+                    done(commitAt);
+                    count("commits", 1);
+                    commitAt += commitNanos;
+                } else {
+                    if (!member.heartbeat()) {
+                        return false;
+                    }
+                    count("heartbeats", 1);
+                    heartbeatAt += member.heartbeatNanos();
+                }
+                if (System.nanoTime() - lookUpAt > 0 || polls.stream().anyMatch(EmptyPolls::hasFailed)) {
+                    stopPolls();
+                    startPolls();
+                }
+            }
+            awaitEnd();
+            return true;
+        }
+
+        private MetadataResponseTopic startPolls() {
+            MetadataResponseData metadata = shared.cluster.metadata(List.of(topic));
+            while (!hasLeaders(metadata) && running()) {
+                Pause.until(System.nanoTime() + shared.workload.retryBackoff.toNanos());
+                metadata = shared.cluster.metadata(List.of(topic));
+            }
+            lookUpAt = System.nanoTime() + METADATA_MAX_AGE_NANOS;
+            MetadataResponseTopic described = metadata.topics().iterator().next();
+            Map<Integer, List<MetadataResponsePartition>> byLeader = new HashMap<>();
+            for (MetadataResponsePartition partition : described.partitions()) {
+                byLeader.computeIfAbsent(partition.leaderId(), _ -> new ArrayList<>())
+                        .add(partition);
+            }
+            Cluster.brokersOf(metadata).forEach((id, address) -> {
+                if (byLeader.get(id) instanceof List<MetadataResponsePartition> led) {
+                    var leader = new EmptyPolls(loop, described.topicId(), led, shared.workload);
+                    polls.add(leader);
+                    leader.start(() -> connect(address));
+                }
+            });
+            return described;
+        }
+
+        private static boolean hasLeaders(MetadataResponseData metadata) {
+            var partitions = metadata.topics().iterator().next().partitions();
+            return !partitions.isEmpty()
+                    && partitions.stream().allMatch(each -> metadata.brokers().find(each.leaderId()) != null);
+        }
+
+        private Connection connect(InetSocketAddress node) {
+            return new Connection(loop, node, identity, shared.workload.requestTimeout, _ -> violation("badReplies"));
+        }
+
+        private void stopPolls() {
+            polls.forEach(each -> count("polls", each.stop()));
+            polls.clear();
+        }
+    }
+}

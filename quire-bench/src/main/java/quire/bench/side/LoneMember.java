@@ -1,0 +1,189 @@
+package quire.bench.side;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData.TopicPartitions;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData.MemberIdentity;
+import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
+import org.apache.kafka.common.utils.Utils;
+import quire.bench.wire.Caller;
+
+/** A group's only member, in either protocol, with the Java consumer's defaults. Each call is false if it was refused. */
+final class LoneMember {
+    private static final int SESSION_MILLIS = 45_000;
+    private static final int REBALANCE_MILLIS = 300_000;
+    private static final int CLASSIC_HEARTBEAT_MILLIS = 3_000;
+    private static final String ASSIGNOR = "range";
+
+    private final Caller caller;
+    private final InetSocketAddress coordinator;
+    private final String groupId;
+    private final MetadataResponseTopic topic;
+    private final List<Integer> partitions;
+    private final boolean isClassic;
+    private String memberId;
+    private int epoch;
+    private int heartbeatMillis = CLASSIC_HEARTBEAT_MILLIS;
+
+    LoneMember(
+            Caller caller,
+            InetSocketAddress coordinator,
+            String groupId,
+            MetadataResponseTopic topic,
+            boolean isClassic) {
+        this.caller = caller;
+        this.coordinator = coordinator;
+        this.groupId = groupId;
+        this.topic = topic;
+        this.isClassic = isClassic;
+        partitions = topic.partitions().stream()
+                .map(MetadataResponsePartition::partitionIndex)
+                .toList();
+        memberId = isClassic ? "" : Uuid.randomUuid().toString();
+    }
+
+    long heartbeatNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(heartbeatMillis);
+    }
+
+    boolean join() {
+        if (!isClassic) {
+            return send(consumerHeartbeat()
+                    .setRebalanceTimeoutMs(REBALANCE_MILLIS)
+                    .setSubscribedTopicNames(List.of(topic.name()))
+                    .setTopicPartitions(List.of()));
+        }
+        Errors answer = sendJoin();
+        return (answer == Errors.MEMBER_ID_REQUIRED ? sendJoin() : answer) == Errors.NONE && sync();
+    }
+
+    private Errors sendJoin() {
+        var request = new JoinGroupRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setSessionTimeoutMs(SESSION_MILLIS)
+                .setRebalanceTimeoutMs(REBALANCE_MILLIS)
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
+        var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topic.name())));
+        request.protocols().add(new JoinGroupRequestProtocol().setName(ASSIGNOR).setMetadata(Utils.toArray(subscription)));
+        Optional<JoinGroupResponseData> answer = caller.call(coordinator, request, new JoinGroupResponseData());
+        answer.ifPresent(joined -> {
+            memberId = joined.memberId();
+            epoch = joined.generationId();
+        });
+        return answer.map(joined -> Errors.forCode(joined.errorCode())).orElse(Errors.NETWORK_EXCEPTION);
+    }
+
+    private boolean sync() {
+        var all = ConsumerProtocol.serializeAssignment(new Assignment(partitions.stream()
+                .map(index -> new TopicPartition(topic.name(), index))
+                .toList()));
+        var request = new SyncGroupRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setGenerationId(epoch)
+                .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE)
+                .setProtocolName(ASSIGNOR)
+                .setAssignments(List.of(
+                        new SyncGroupRequestAssignment().setMemberId(memberId).setAssignment(Utils.toArray(all))));
+        return caller.call(coordinator, request, new SyncGroupResponseData())
+                .filter(answer -> answer.errorCode() == Errors.NONE.code())
+                .isPresent();
+    }
+
+    boolean heartbeat() {
+        if (!isClassic) {
+            return send(consumerHeartbeat());
+        }
+        var request = new HeartbeatRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setGenerationId(epoch);
+        return caller.call(coordinator, request, new HeartbeatResponseData())
+                .filter(answer -> answer.errorCode() == Errors.NONE.code())
+                .isPresent();
+    }
+
+    private ConsumerGroupHeartbeatRequestData consumerHeartbeat() {
+        return new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setMemberEpoch(epoch);
+    }
+
+    /** It takes up any assignment at once, and says so. */
+    private boolean send(ConsumerGroupHeartbeatRequestData request) {
+        var answer = caller.call(coordinator, request, new ConsumerGroupHeartbeatResponseData())
+                .orElse(null);
+        if (answer == null || answer.errorCode() != Errors.NONE.code()) {
+            return false;
+        }
+        epoch = answer.memberEpoch();
+        heartbeatMillis = answer.heartbeatIntervalMs();
+        return answer.assignment() == null
+                || send(consumerHeartbeat()
+                        .setTopicPartitions(answer.assignment().topicPartitions().stream()
+                                .map(given -> new TopicPartitions()
+                                        .setTopicId(given.topicId())
+                                        .setPartitions(given.partitions()))
+                                .toList()));
+    }
+
+    /** Offset 0 of every partition, since nothing is ever written to them. */
+    boolean commit() {
+        var offsets = partitions.stream()
+                .map(index -> new OffsetCommitRequestPartition().setPartitionIndex(index))
+                .toList();
+        var request = new OffsetCommitRequestData()
+                .setGroupId(groupId)
+                .setMemberId(memberId)
+                .setGenerationIdOrMemberEpoch(epoch)
+                .setTopics(List.of(
+                        new OffsetCommitRequestTopic().setName(topic.name()).setPartitions(offsets)));
+        return caller.call(coordinator, request, new OffsetCommitResponseData())
+                .filter(answer -> answer.topics().getFirst().partitions().stream()
+                        .allMatch(partition -> partition.errorCode() == Errors.NONE.code()))
+                .isPresent();
+    }
+
+    /** If this is refused, the member's session runs out instead. */
+    void leave() {
+        if (isClassic) {
+            var request = new LeaveGroupRequestData()
+                    .setGroupId(groupId)
+                    .setMembers(List.of(new MemberIdentity().setMemberId(memberId)));
+            caller.call(coordinator, request, new LeaveGroupResponseData());
+        } else {
+            caller.call(
+                    coordinator,
+                    consumerHeartbeat().setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH),
+                    new ConsumerGroupHeartbeatResponseData());
+        }
+    }
+}
