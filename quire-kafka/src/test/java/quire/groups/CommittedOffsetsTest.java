@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.TOPIC;
 import static quire.groups.GroupsFixture.eventually;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -126,7 +127,7 @@ class CommittedOffsetsTest {
         for (long offset = 1; offset <= 2; offset++) {
             assertThat(groups.tryCommit("acme.wide", partitions, offset).join()).isEqualTo(Errors.NONE);
         }
-        groups.tryCommit("acme.wide", partitions / 2, 2).join();
+        writeAgain("acme.wide", partitions / 2, 2);
         AtomicInteger copies = new AtomicInteger();
         // Taken at the fault, since the next compaction begins as soon as the shard has been loaded again.
         CompletableFuture<Long> bytesAtFault = new CompletableFuture<>();
@@ -138,9 +139,10 @@ class CommittedOffsetsTest {
             return Outcome.OK;
         };
         eventually(
-                () -> groups.tryCommit("acme.wide", 1000, 2)
-                        .thenApply(_ -> copies.get())
-                        .join(),
+                () -> {
+                    writeAgain("acme.wide", 1000, 2);
+                    return copies.get();
+                },
                 seen -> seen >= 3);
         groups.failOver();
         long interruptedBytes = bytesAtFault.join();
@@ -150,6 +152,12 @@ class CommittedOffsetsTest {
         eventually(groups::shardBytes, bytes -> bytes < interruptedBytes / 3);
         groups.failOver();
         assertThat(offsetsOf("acme.wide")).hasSize(partitions).containsOnly(2L);
+    }
+
+    /** The same offsets, once their lease is over. */
+    private void writeAgain(String topic, int partitions, long offset) {
+        broker.setJournalMillis(broker.journalMillis() + Duration.ofHours(2).toMillis());
+        groups.tryCommit(topic, partitions, offset).join();
     }
 
     @Test

@@ -11,6 +11,8 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Groups go by their journal's time, which these tests move by hand while the wall clock runs on as it likes. */
 class GroupTimeTest {
@@ -22,16 +24,56 @@ class GroupTimeTest {
     }
 
     @Test
-    void offsetsExpireAfterAWeekOfTheJournalsTimeWhoeverCoordinates() {
+    void offsetsExpireAfterAWeekAndAnHourOfTheJournalsTimeWhoeverCoordinates() {
         groups.commit(5);
         pass(Duration.ofDays(6));
         groups.failOver();
         awaitExpiryCheck();
         assertThat(groups.committedOffset()).isEqualTo(5);
 
-        pass(Duration.ofDays(1));
+        pass(Duration.ofDays(1).plusMinutes(59));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(5);
+
+        pass(Duration.ofMinutes(1));
         awaitExpiryCheck();
         assertThat(groups.committedOffset()).isEqualTo(-1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60, 61, 5000})
+    void aRepeatedCommitKeepsItsOffsetForAWeekWhetherOrNotItIsWritten(int minutesLater) {
+        groups.commit(5);
+        pass(Duration.ofMinutes(minutesLater));
+        groups.commit(5);
+        groups.failOver();
+
+        pass(Duration.ofDays(7).minusMillis(1));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(5);
+
+        pass(Duration.ofHours(1).plusMillis(1));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(-1);
+    }
+
+    @Test
+    void aRepeatThatGivesARetentionTimeOrTakesItAwayCounts() {
+        groups.commit(5);
+        groups.commit(
+                commitRequest(TOPIC, 1, 5)
+                        .setRetentionTimeMs(Duration.ofDays(30).toMillis()),
+                2);
+        pass(Duration.ofDays(29));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(5);
+
+        groups.commit(
+                commitRequest(TOPIC, 1, 5).setRetentionTimeMs(Duration.ofDays(1).toMillis()), 2);
+        groups.commit(5);
+        pass(Duration.ofDays(6));
+        awaitExpiryCheck();
+        assertThat(groups.committedOffset()).isEqualTo(5);
     }
 
     @Test

@@ -91,7 +91,8 @@ final class LoneMember {
                 .setRebalanceTimeoutMs(REBALANCE_MILLIS)
                 .setProtocolType(ConsumerProtocol.PROTOCOL_TYPE);
         var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topic.name())));
-        request.protocols().add(new JoinGroupRequestProtocol().setName(ASSIGNOR).setMetadata(Utils.toArray(subscription)));
+        request.protocols()
+                .add(new JoinGroupRequestProtocol().setName(ASSIGNOR).setMetadata(Utils.toArray(subscription)));
         Optional<JoinGroupResponseData> answer = caller.call(coordinator, request, new JoinGroupResponseData());
         answer.ifPresent(joined -> {
             memberId = joined.memberId();

@@ -94,7 +94,12 @@ public final class SideOptions {
     int neighbourBacklogMib = 1024;
 
     public boolean any() {
-        return groups > 0 || idleGroups > 0 || producerChurn > 0 || monitorInterval != null || backlogReaders > 0 || neighbour != null;
+        return groups > 0
+                || idleGroups > 0
+                || producerChurn > 0
+                || monitorInterval != null
+                || backlogReaders > 0
+                || neighbour != null;
     }
 
     public void validate() {

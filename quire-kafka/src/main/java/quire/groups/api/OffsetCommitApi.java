@@ -1,7 +1,5 @@
 package quire.groups.api;
 
-import static quire.groups.coordinator.Library.caller;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,11 +14,11 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import quire.broker.Broker;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.coordinator.Futures;
 import quire.groups.coordinator.GroupTurn;
+import quire.groups.coordinator.GroupTurn.Commit;
 import quire.groups.limits.RequestLimits;
 import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
@@ -87,7 +85,8 @@ public final class OffsetCommitApi {
                             first.accept(turn);
                             return commitKnown(turn, context, piece);
                         },
-                        OffsetCommitApi::wasWritten)
+                        OffsetCommitApi::isBackedByWrite)
+                .thenApply(Commit::response)
                 .exceptionally(failure -> OffsetCommitRequest.getErrorResponse(piece, Errors.forException(failure)));
     }
 
@@ -95,20 +94,21 @@ public final class OffsetCommitApi {
      * Topics are looked up here, where the shard's requests pass one at a time. Otherwise a commit to a deleted topic could
      * fall behind one to the next topic of that name, and replace it.
      */
-    private CompletableFuture<OffsetCommitResponseData> commitKnown(
+    private CompletableFuture<Commit> commitKnown(
             GroupTurn turn, RequestContext context, OffsetCommitRequestData request) {
         List<Unknown> unknown = new ArrayList<>();
         OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
         turn.admission().commit(known);
         // The library would make a group even for a commit of nothing.
-        CompletableFuture<OffsetCommitResponseData> committed = known.topics().isEmpty()
-                ? CompletableFuture.completedFuture(new OffsetCommitResponseData())
-                : turn.library().commitOffsets(caller(context), known, BufferSupplier.NO_CACHING);
+        CompletableFuture<Commit> committed = known.topics().isEmpty()
+                ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
+                : turn.commit(context, known);
         return unknown.isEmpty()
                 ? committed
                 : committed.thenCombineAsync(
                         broker.sync(),
-                        (response, synced) -> refuse(unknown, synced, response, context.caller()),
+                        (commit, synced) -> new Commit(
+                                refuse(unknown, synced, commit.response(), context.caller()), commit.written()),
                         context.executor());
     }
 
@@ -130,10 +130,12 @@ public final class OffsetCommitApi {
         return known;
     }
 
-    private static boolean wasWritten(OffsetCommitResponseData response) {
-        return response.topics().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .allMatch(partition -> partition.errorCode() == Errors.NONE.code());
+    /** A repeat isn't: a later coordinator may have stored other offsets, which it should have replaced. */
+    private static boolean isBackedByWrite(Commit commit) {
+        return commit.written()
+                && commit.response().topics().stream()
+                        .flatMap(topic -> topic.partitions().stream())
+                        .allMatch(partition -> partition.errorCode() == Errors.NONE.code());
     }
 
     /**

@@ -3,8 +3,13 @@ package quire.groups.coordinator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
+import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +23,9 @@ import quire.model.Topic;
 /** One request's turn with one group, on the scheduler's thread. */
 public final class GroupTurn {
     private static final Logger LOG = LoggerFactory.getLogger(GroupTurn.class);
+
+    /** @param written false if it was refused, or repeated what the shard holds */
+    public record Commit(OffsetCommitResponseData response, boolean written) {}
 
     private final HostedShard shard;
     private final Library library;
@@ -64,6 +72,26 @@ public final class GroupTurn {
     public void spend(ReplyBudget budget, long answerBytes) {
         budget.spend(answerBytes);
         library.scheduler().chargeRead(Topic.tenantOf(groupId), answerBytes);
+    }
+
+    /**
+     * The library checks the member whether or not anything is written. Without a write, it answers once the shard's earlier
+     * ones have committed, since one of them may hold these offsets.
+     */
+    public CompletableFuture<Commit> commit(RequestContext context, OffsetCommitRequestData request) {
+        requireLoaded();
+        return library.runtime()
+                .scheduleWriteOperation("commit-offset", shard.partition, state -> {
+                    var accepted = state.commitOffset(Library.caller(context), request);
+                    List<CoordinatorRecord> records = shard.leases().toWrite(accepted.records());
+                    return new CoordinatorResult<>(records, new Commit(accepted.response(), !records.isEmpty()));
+                })
+                .exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException(
+                        "commit-offset",
+                        "a commit",
+                        failure,
+                        (error, _) -> new Commit(OffsetCommitRequest.getErrorResponse(request, error), false),
+                        LOG));
     }
 
     /** A deferred group has no live members, and is deleted without being loaded. */

@@ -52,6 +52,7 @@ final class HostedShard implements GroupWork {
     private final CompletableFuture<Void> activated = new CompletableFuture<>();
     private @Nullable GroupCoordinatorShard state;
     private @Nullable GroupMetadataManager groups;
+    private @Nullable OffsetLeases leases;
     private @Nullable GroupTurn turn;
     private volatile boolean closed;
 
@@ -70,6 +71,7 @@ final class HostedShard implements GroupWork {
     void attach(GroupCoordinatorShard built) {
         state = built;
         groups = GroupCoordinatorServices.groupsOf(built);
+        leases = new OffsetLeases(GroupCoordinatorServices.offsetsOf(built));
     }
 
     /** Once the library has finished loading. */
@@ -182,6 +184,10 @@ final class HostedShard implements GroupWork {
         return new Admission(memory, catalog, Objects.requireNonNull(state), groupId, group(groupId));
     }
 
+    OffsetLeases leases() {
+        return Objects.requireNonNull(leases);
+    }
+
     private void settle(@Nullable String groupId, boolean joined) {
         if (groupId != null) {
             measure(groupId, joined);
@@ -221,6 +227,7 @@ final class HostedShard implements GroupWork {
         // Requests that wait may hold on to this object, but not to all that it had loaded.
         state = null;
         groups = null;
+        leases = null;
         return settled;
     }
 }

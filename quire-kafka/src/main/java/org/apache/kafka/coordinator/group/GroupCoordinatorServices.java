@@ -6,10 +6,12 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRuntime;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.server.share.persister.NoOpStatePersister;
 import org.apache.kafka.server.util.PartitionMetadataClient;
 import org.apache.kafka.server.util.timer.Timer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Quire's only class in one of Kafka's packages. The service's public builder makes its own runtime, with one clock for
@@ -20,10 +22,23 @@ public final class GroupCoordinatorServices {
 
     /** The library has no other way to tell how many members a group has, and what they hold, while it forms. */
     public static GroupMetadataManager groupsOf(GroupCoordinatorShard shard) {
+        return (GroupMetadataManager) fieldOf(shard, "groupMetadataManager");
+    }
+
+    public static OffsetMetadataManager offsetsOf(GroupCoordinatorShard shard) {
+        return (OffsetMetadataManager) fieldOf(shard, "offsetMetadataManager");
+    }
+
+    /** With its time and its topic's id, which the public look-up leaves out. It may still be uncommitted. */
+    public static @Nullable OffsetAndMetadata latestOffset(OffsetMetadataManager offsets, OffsetCommitKey key) {
+        return offsets.offset(key.group(), key.topic(), key.partition());
+    }
+
+    private static Object fieldOf(GroupCoordinatorShard shard, String name) {
         try {
-            Field field = GroupCoordinatorShard.class.getDeclaredField("groupMetadataManager");
+            Field field = GroupCoordinatorShard.class.getDeclaredField(name);
             field.setAccessible(true);
-            return (GroupMetadataManager) field.get(shard);
+            return field.get(shard);
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("Kafka's group coordinator has changed", e);
         }
