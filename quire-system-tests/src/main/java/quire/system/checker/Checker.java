@@ -14,8 +14,12 @@ import quire.system.history.Event.Finished;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Mishap;
+import quire.system.history.Event.MoveAsked;
+import quire.system.history.Event.MoveStruck;
+import quire.system.history.Event.MovesExpected;
 import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
+import quire.system.history.Event.PiecesSeen;
 import quire.system.history.Event.Read;
 import quire.system.history.Event.RecordsDeleted;
 import quire.system.history.Event.StartOffset;
@@ -49,6 +53,7 @@ public final class Checker {
     private Report run() {
         summarise();
         var stalls = new StallCheck(all, report);
+        var moves = new MoveCoverage();
         byPartition.forEach((partition, events) -> {
             TopicCreated topic = topics.get(partition.substring(0, partition.lastIndexOf('-')));
             if (topic == null) {
@@ -59,8 +64,11 @@ public final class Checker {
             new OffsetCheck(events, log, topic, report).run();
             LeaderCheck.run(events, report);
             GroupCheck.run(events, report);
+            new PieceCheck(events, topic, all.of(Fault.class), report).run();
+            moves.add(events);
             stalls.check(events);
         });
+        moves.summarise(all, report);
         stalls.summarise();
         for (UnknownTopic answer : all.of(UnknownTopic.class)) {
             TopicCreated created = topics.get(answer.topic());
@@ -118,7 +126,16 @@ public final class Checker {
             case LeaderSeen e -> e.partition();
             case Commit e -> e.partition();
             case CommittedOffset e -> e.partition();
-            case TopicCreated _, Writer _, UnknownTopic _, Fault _, Mishap _, Finished _ -> null;
+            case MoveAsked e -> e.partition();
+            case PiecesSeen e -> e.partition();
+            case TopicCreated _,
+                    Writer _,
+                    MovesExpected _,
+                    MoveStruck _,
+                    UnknownTopic _,
+                    Fault _,
+                    Mishap _,
+                    Finished _ -> null;
         };
     }
 }

@@ -3,8 +3,16 @@ package quire.system.checker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Message;
+import quire.system.history.Event.Piece;
+import quire.system.history.Event.PiecesSeen;
 import quire.system.history.Event.Read;
 
 /**
@@ -37,6 +45,43 @@ final class LeaderCheck {
                             messages.get(i) + " follows " + messages.get(i - 1) + " in " + read.partition());
                 }
             }
+        }
+        checkEpochsOfMessages(events, report);
+    }
+
+    /** A read ends where a piece does, so the epochs on the two sides of a move come from different reads. */
+    private static void checkEpochsOfMessages(Events events, Report report) {
+        Set<Long> firstOffsetsOfPieces = events.of(PiecesSeen.class).stream()
+                .flatMap(seen ->
+                        seen.pieces().stream().limit(Math.max(0, seen.pieces().size() - 1)))
+                .map(Piece::end)
+                .collect(Collectors.toSet());
+        NavigableMap<Long, Message> byOffset = new TreeMap<>();
+        for (Read read : events.of(Read.class)) {
+            for (Message message : read.messages()) {
+                if (byOffset.putIfAbsent(message.offset(), message) != null) {
+                    continue;
+                }
+                Stream.of(byOffset.lowerEntry(message.offset()), byOffset.higherEntry(message.offset()))
+                        .filter(Objects::nonNull)
+                        .forEach(other -> compare(message, other.getValue(), firstOffsetsOfPieces, read, report));
+            }
+        }
+    }
+
+    private static void compare(Message one, Message other, Set<Long> firstOffsetsOfPieces, Read read, Report report) {
+        Message earlier = one.offset() < other.offset() ? one : other;
+        Message later = one.offset() < other.offset() ? other : one;
+        if (later.leaderEpoch() < earlier.leaderEpoch()) {
+            report.violation(
+                    Promise.LEADER_EPOCH_NEVER_FALLS,
+                    read.at(),
+                    later + " follows " + earlier + " in " + read.partition());
+        } else if (later.leaderEpoch() == earlier.leaderEpoch() && firstOffsetsOfPieces.contains(later.offset())) {
+            report.violation(
+                    Promise.EACH_MOVE_RAISES_THE_EPOCH,
+                    read.at(),
+                    later + " follows " + earlier + " in " + read.partition());
         }
     }
 }

@@ -47,7 +47,7 @@ final class StallCheck {
 
     void summarise() {
         for (Fault fault : faults.values()) {
-            report.note("%s %-28s %-34s longest %s %5.1f s"
+            report.note("%s %-28s %-36s longest %s %5.1f s"
                     .formatted(
                             Report.clock(fault.from()),
                             fault.kind(),

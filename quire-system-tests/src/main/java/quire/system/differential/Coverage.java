@@ -5,11 +5,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.system.differential.sequence.RequestStep;
 
 /** Counts what a run has compared. */
 final class Coverage {
+    private final AtomicLong moves = new AtomicLong();
     private final Set<String> versions = new HashSet<>();
     private final Map<ListedDifference, Integer> listed = new EnumMap<>(ListedDifference.class);
     private long requests;
@@ -40,5 +42,13 @@ final class Coverage {
 
     private static String label(ApiKeys api, int version) {
         return api.name + " v" + version;
+    }
+
+    void moved(int partitions) {
+        moves.addAndGet(partitions);
+    }
+
+    long moves() {
+        return moves.get();
     }
 }

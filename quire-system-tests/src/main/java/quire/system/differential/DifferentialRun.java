@@ -79,12 +79,13 @@ final class DifferentialRun implements AutoCloseable {
             }
         }
         out.printf(
-                "%4d s  %s: %d of %d sequences agreed; %d requests so far%n",
+                "%4d s  %s: %d of %d sequences agreed; %d requests and %d moves so far%n",
                 elapsed().toSeconds(),
                 title,
                 Collections.frequency(results, new PlayResult.Agreed()),
                 results.size(),
-                coverage.requests());
+                coverage.requests(),
+                coverage.moves());
         // They often have one cause, so the time goes first to the one that is easiest to shrink.
         Duration deadline = elapsed().plus(shrinkLimit);
         kinds.values().stream()
@@ -126,14 +127,20 @@ final class DifferentialRun implements AutoCloseable {
         return coverage.notCompared(advertised);
     }
 
-    /** If most sequences end with no verdict, that is a finding too. */
+    /** If most sequences end with no verdict, or no partition has moved, that is a finding too. */
     boolean isConclusive() {
-        return 2 * inconclusive < played;
+        return 2 * inconclusive < played && coverage.moves() > 0;
     }
 
     String summary() {
-        return "%d requests in %d sequences, of which %d had no verdict. %d differences. Listed ones met: %s"
-                .formatted(coverage.requests(), played, inconclusive, differences.size(), coverage.listed());
+        return "%d requests and %d moves in %d sequences, of which %d had no verdict. %d differences. Listed ones met: %s"
+                .formatted(
+                        coverage.requests(),
+                        coverage.moves(),
+                        played,
+                        inconclusive,
+                        differences.size(),
+                        coverage.listed());
     }
 
     @Override

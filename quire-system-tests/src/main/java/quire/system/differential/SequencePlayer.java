@@ -13,6 +13,7 @@ import quire.system.differential.client.SequenceClient;
 import quire.system.differential.sequence.RequestStep;
 import quire.system.differential.sequence.SequenceStep;
 import quire.system.differential.service.ComparedService;
+import quire.system.differential.service.QuireService;
 
 /** Plays one sequence on both sides, up to the first difference that isn't listed. */
 final class SequencePlayer implements AutoCloseable {
@@ -23,10 +24,11 @@ final class SequencePlayer implements AutoCloseable {
     private static final Duration SAFE_SILENCE = Duration.ofSeconds(40);
 
     private final List<SequenceStep> steps;
-    private final ComparedService quireService;
+    private final QuireService quireService;
     private final SequenceClient kafka;
     private final SequenceClient quire;
     private final RequestSplitter splitter;
+    private final SequenceMover mover;
     private final Judge judge;
     private final BareGroups bareGroups;
     private final WaitingMembers waiting;
@@ -42,13 +44,14 @@ final class SequencePlayer implements AutoCloseable {
             List<SequenceStep> steps,
             Namespace namespace,
             ComparedService kafkaService,
-            ComparedService quireService,
+            QuireService quireService,
             Coverage coverage) {
         this.steps = steps;
         this.quireService = quireService;
         this.kafka = new SequenceClient(kafkaService, namespace);
         this.quire = new SequenceClient(quireService, namespace);
         this.splitter = new RequestSplitter(quire);
+        this.mover = new SequenceMover(quireService, namespace, kafka, quire, coverage);
         this.bareGroups = new BareGroups(kafka, quire, coverage);
         this.judge = new Judge(kafka, quire, coverage);
         this.waiting = new WaitingMembers(kafka, quire, judge);
@@ -116,6 +119,10 @@ final class SequencePlayer implements AutoCloseable {
         }
         if (judge.hasStopped()) {
             return;
+        }
+        if (pipeline.isEmpty()) {
+            mover.spreadNewPartitions();
+            mover.moveBefore(request);
         }
         if (RequestSplitter.goesToAll(request)) {
             List<ObjectNode> answers = quireService.nodes().stream()

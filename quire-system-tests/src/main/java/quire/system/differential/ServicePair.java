@@ -23,7 +23,7 @@ import quire.system.differential.service.QuireService;
 /** Kafka and Quire, side by side. Restarts are slow, so many sequences are played at once and share them. */
 final class ServicePair implements AutoCloseable {
     private final ComparedService kafka;
-    private final ComparedService quire;
+    private final QuireService quire;
     private int tenants;
 
     ServicePair(Path directory) {

@@ -10,21 +10,30 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import quire.system.Await;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
+import quire.system.faults.move.HeldMove;
+import quire.system.faults.move.MoveAim;
+import quire.system.faults.move.MoveAim.Role;
+import quire.system.faults.move.MoveAim.Step;
 import quire.system.history.History;
 import quire.system.recorder.Recorder;
 
 /** Injects faults one after another under a recorder's load, letting the cluster recover fully between them. */
 final class Campaign {
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
+    private static final int TRIES_TO_HIT_A_MOVE = 5;
 
     private final Testbed testbed;
     private final TestCluster cluster;
     private final History history;
     private final Recorder recorder;
     private final Random random;
+    private final List<MoveAim> moveAims = new ArrayList<>(MoveAim.all());
+    private @Nullable FaultKind latest;
+    private boolean hasHitAMove;
 
     Campaign(Testbed testbed, History history, Recorder recorder, long seed) {
         this.testbed = testbed;
@@ -32,10 +41,21 @@ final class Campaign {
         this.history = history;
         this.recorder = recorder;
         this.random = new Random(seed);
+        Collections.shuffle(moveAims, new Random(seed));
+    }
+
+    void run(List<FaultKind> kinds, List<Aim> aims, int faults) throws IOException {
+        try {
+            deal(kinds, aims, faults);
+            hitAMoveIfNoneWas();
+        } catch (AssertionError stuck) {
+            history.mishap("in or after " + latest + ": " + stuck.getMessage()
+                    + (stuck.getCause() == null ? "" : ": " + stuck.getCause().getMessage()));
+        }
     }
 
     /** Deals the kinds like cards, so that each comes up once before any comes again, and then under its next aim. */
-    void run(List<FaultKind> kinds, List<Aim> aims, int faults) throws IOException {
+    private void deal(List<FaultKind> kinds, List<Aim> aims, int faults) throws IOException {
         List<FaultKind> deck = new ArrayList<>(kinds);
         int firstAim = random.nextInt(aims.size());
         for (int i = 0; i < faults; i++) {
@@ -43,25 +63,40 @@ final class Campaign {
                 Collections.shuffle(deck, random);
             }
             FaultKind kind = deck.get(i % deck.size());
-            Aim aim = aims.get((firstAim + kinds.indexOf(kind) + i / deck.size()) % aims.size());
-            try {
-                strike(kind, aim, new Random(random.nextLong()));
-            } catch (AssertionError stuck) {
-                history.mishap("in or after " + kind + ": " + stuck.getMessage()
-                        + (stuck.getCause() == null
-                                ? ""
-                                : ": " + stuck.getCause().getMessage()));
-                return;
+            int round = i / deck.size();
+            var dice = new Random(random.nextLong());
+            latest = kind;
+            if (kind.strikesAMove()) {
+                strikeAMove(kind, moveAims.get((2 * kind.ordinal() + round) % moveAims.size()), dice);
+            } else {
+                Aim aim = aims.get((firstAim + kinds.indexOf(kind) + round) % aims.size());
+                List<NodeProcess> pair = aim == Aim.CONTROLLER ? controllerPair(dice) : journalPair(dice);
+                strike(kind, aim.name(), aim == Aim.FOLLOWER ? pair.reversed() : pair, null, dice);
             }
         }
     }
 
-    private void strike(FaultKind kind, Aim aim, Random dice) throws IOException {
-        List<NodeProcess> pair = aim == Aim.CONTROLLER ? controllerPair(dice) : journalPair(dice);
-        if (aim == Aim.FOLLOWER) {
-            pair = pair.reversed();
+    /** Other faults meet moves only by chance. On a busy machine the move may be too slow to be held, so this tries again. */
+    private void hitAMoveIfNoneWas() throws IOException {
+        for (int i = 0; i < TRIES_TO_HIT_A_MOVE && recorder.movesPartitions() && !hasHitAMove; i++) {
+            latest = FaultKind.PAUSE_MID_MOVE;
+            var dice = new Random(random.nextLong());
+            var aim = new MoveAim(
+                    dice.nextBoolean() ? Role.SOURCE : Role.TARGET, dice.nextBoolean() ? Step.ROUTED : Step.SEALED);
+            strikeAMove(latest, aim, dice);
         }
-        var strike = new Strike(testbed, recorder, history, dice, pair.getFirst(), pair.getLast());
+    }
+
+    private void strikeAMove(FaultKind kind, MoveAim aim, Random dice) throws IOException {
+        var move = new HeldMove(cluster, recorder, history, aim, new Random(dice.nextLong()));
+        strike(kind, move.aim().toString(), move.victimAndPartner(), move, dice);
+        move.awaitAnswer();
+        hasHitAMove |= move.wasHitBetweenJournals();
+    }
+
+    private void strike(FaultKind kind, String aim, List<NodeProcess> pair, @Nullable HeldMove move, Random dice)
+            throws IOException {
+        var strike = new Strike(testbed, recorder, history, dice, pair.getFirst(), pair.getLast(), move);
         System.out.printf(
                 "%s %s at %s %d%n",
                 LocalTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.MILLIS), kind, aim, strike.victim.id());

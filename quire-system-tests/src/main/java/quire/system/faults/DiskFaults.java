@@ -176,7 +176,7 @@ final class DiskFaults {
         }
     }
 
-    private static void cutPower(Strike strike, List<NodeProcess> nodes) {
+    static void cutPower(Strike strike, List<NodeProcess> nodes) {
         nodes.parallelStream().forEach(NodeProcess::pause);
         nodes.parallelStream().forEach(node -> strike.testbed.disk(node).powerOff());
         nodes.parallelStream().forEach(NodeProcess::kill);

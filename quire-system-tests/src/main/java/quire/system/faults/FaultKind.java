@@ -54,7 +54,15 @@ enum FaultKind {
     GROW_AND_SHRINK(Limit.SINGLE, Operations::growAndShrink),
     DECOMMISSION(Limit.SINGLE, Operations::decommission),
     GONE_FOR_GOOD(Limit.SINGLE, Operations::goneForGood),
-    REPLACE_CONTROLLER(Limit.SINGLE, Operations::replaceController);
+    REPLACE_CONTROLLER(Limit.SINGLE, Operations::replaceController),
+
+    KILL_MID_MOVE(Limit.SINGLE, MoveFaults::kill),
+    PAUSE_MID_MOVE(Limit.SINGLE, MoveFaults::pause),
+    ISOLATE_MID_MOVE(Limit.SINGLE, MoveFaults::isolateFromPeers, NETWORK),
+    CUT_MID_MOVE(Limit.SINGLE, MoveFaults::cut, NETWORK),
+    OLD_DISK_MID_MOVE(Limit.SINGLE, MoveFaults::oldDisk),
+    POWER_CUT_MID_MOVE(Limit.SINGLE, MoveFaults::powerCut, OWN_DISKS),
+    POWER_CUT_ALL_MID_MOVE(Limit.QUORUM_LOST, MoveFaults::powerCutAll, OWN_DISKS);
 
     /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
     enum Limit {
@@ -75,6 +83,10 @@ enum FaultKind {
         this.limit = limit;
         this.script = script;
         this.needs = Set.of(needs);
+    }
+
+    boolean strikesAMove() {
+        return name().endsWith("_MID_MOVE");
     }
 
     /** Why this kind can't be run, if it can't. */

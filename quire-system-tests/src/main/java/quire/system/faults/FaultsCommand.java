@@ -133,6 +133,9 @@ public final class FaultsCommand implements Callable<Integer> {
         Set<Equipment> available = Equipment.available(Sandbox.isInside());
         List<FaultKind> possible = new ArrayList<>();
         for (FaultKind kind : kinds) {
+            if (kind.strikesAMove() && workload.noMoves) {
+                continue;
+            }
             kind.obstacle(available, controllers)
                     .ifPresentOrElse(why -> System.out.println("Skipped: " + why), () -> possible.add(kind));
         }

@@ -2,11 +2,14 @@ package quire.system.faults;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 import quire.system.Await;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
+import quire.system.faults.move.HeldMove;
 import quire.system.history.Event.Fault;
 import quire.system.history.History;
 import quire.system.recorder.Recorder;
@@ -21,11 +24,12 @@ final class Strike {
     final Random random;
     final NodeProcess victim;
 
-    /** Shares a hot journal with the victim, or the controller quorum; one of the two leads it. */
+    /** Shares a hot journal, the controller quorum or a move with the victim; one of the two leads it. */
     final NodeProcess partner;
 
     private final Recorder recorder;
     private final History history;
+    private final @Nullable HeldMove move;
     private long from;
     private long until = Long.MAX_VALUE;
 
@@ -35,7 +39,8 @@ final class Strike {
             History history,
             Random random,
             NodeProcess victim,
-            NodeProcess partner) {
+            NodeProcess partner,
+            @Nullable HeldMove move) {
         this.testbed = testbed;
         this.cluster = testbed.cluster;
         this.recorder = recorder;
@@ -43,6 +48,7 @@ final class Strike {
         this.random = random;
         this.victim = victim;
         this.partner = partner;
+        this.move = move;
         from = history.now();
     }
 
@@ -56,7 +62,12 @@ final class Strike {
         until = history.now();
     }
 
-    Fault asEvent(FaultKind kind, Aim aim) {
+    /** Only for the kinds that {@linkplain FaultKind#strikesAMove strike one}. */
+    HeldMove move() {
+        return Objects.requireNonNull(move);
+    }
+
+    Fault asEvent(FaultKind kind, String aim) {
         String target = "%s %d, partner %d".formatted(aim, victim.id(), partner.id());
         return new Fault(
                 from, Math.min(until, history.now()), kind.name(), target, kind.limit == FaultKind.Limit.QUORUM_LOST);

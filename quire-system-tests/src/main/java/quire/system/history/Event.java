@@ -80,6 +80,31 @@ public sealed interface Event {
     record CommittedOffset(long askedAt, long at, String source, String group, String partition, long offset)
             implements Event {}
 
+    /** The recorder keeps partitions moving, so a history in which none does is incomplete. */
+    record MovesExpected(long at) implements Event {}
+
+    /** An operator's request to move a partition. One that wasn't confirmed may still take effect. */
+    record MoveAsked(long askedAt, long at, String partition, int journal, boolean confirmed) implements Event {}
+
+    /**
+     * Where a partition was said to be, and after how many moves.
+     *
+     * @param hot whether its journal is a hot one
+     * @param pieces oldest first; empty if no leader served it
+     */
+    record PiecesSeen(long askedAt, long at, String partition, int journal, boolean hot, int moves, List<Piece> pieces)
+            implements Event {}
+
+    /** @param end the first offset after it */
+    record Piece(int journal, long start, long end) {}
+
+    /**
+     * A fault was aimed at a step of a move.
+     *
+     * @param unfinished whether the move was seen to be at that step, and was still unconfirmed once the fault had struck
+     */
+    record MoveStruck(long at, String partition, String step, boolean unfinished) implements Event {}
+
     /** A fault. Lines like this may be appended to a history for faults that were injected from outside. */
     record Fault(long from, long until, String kind, String target, boolean quorumLost) implements Event {}
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -105,8 +106,19 @@ final class Probe {
 
     /** Fetches from just after the last acknowledged message: past a deposed leader's end, or in its unsafe tail. */
     void fetch(List<TopicPartition> partitions) {
-        Map<TopicPartition, Long> offsets =
-                partitions.stream().collect(Collectors.toMap(p -> p, session::acknowledgedEnd));
+        fetchFrom(partitions, session::acknowledgedEnd);
+    }
+
+    /** Fetches from up to a few thousand messages back: most often from one of the last few pieces, or a trimmed one. */
+    void fetchOld(List<TopicPartition> partitions) {
+        fetchFrom(partitions, partition -> {
+            long back = (long) Math.pow(2, ThreadLocalRandom.current().nextDouble(12));
+            return Math.max(0, session.acknowledgedEnd(partition) - back);
+        });
+    }
+
+    private void fetchFrom(List<TopicPartition> partitions, Function<TopicPartition, Long> offsetOf) {
+        Map<TopicPartition, Long> offsets = partitions.stream().collect(Collectors.toMap(p -> p, offsetOf));
         var request = new FetchRequestData().setMaxWaitMs(0).setMinBytes(0);
         byTopic(partitions)
                 .forEach((name, ofTopic) -> request.topics()

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -35,26 +36,30 @@ final class RebornTopic {
     private static final int MESSAGES = 10;
     private static final int MESSAGE_BYTES = 200;
     private static final int LONGEST_REST_MILLIS = 2000;
+    private static final int MOVE_MILLIS = 40;
     private static final long PROMPT_COMMIT_MICROS = 1_000_000;
 
     private final Session session;
     private final Admin admin;
+    private final Operator operator;
     private final String name;
     private final List<TopicPartition> partitions;
     private volatile boolean isReading;
     private int life;
     private int groupsAbandoned;
 
-    RebornTopic(Session session, Admin admin, String name) {
+    RebornTopic(Session session, Admin admin, Operator operator, String name) {
         this.session = session;
         this.admin = admin;
+        this.operator = operator;
         this.name = name;
         partitions = IntStream.range(0, PARTITIONS)
                 .mapToObj(i -> new TopicPartition(name, i))
                 .toList();
     }
 
-    /** Creates the topic, writes to it, commits an offset, deletes some records, reads the rest, and deletes it. */
+    /** Creates the topic, writes to it, commits an offset, deletes some records, reads the rest, and deletes it. It moves
+     * during the writes, after them, and as it is deleted. */
     void liveOnce() {
         var creation = admin.createTopics(List.of(Topics.topic(name, PARTITIONS, RETENTION_MILLIS)));
         Optional<Uuid> id = outcome(creation.topicId(name));
@@ -70,8 +75,12 @@ final class RebornTopic {
         try (var writer = new StockWriter(session, new Writer("reborn-" + life, false), Mode.IDEMPOTENT, "none")) {
             for (int i = 0; i < MESSAGES; i++) {
                 partitions.forEach(partition -> writer.send(partition, MESSAGE_BYTES));
+                if (i == MESSAGES / 2) {
+                    operator.moveBlindly(partitions);
+                }
             }
         }
+        operator.moveBlindly(partitions);
         String group = name + ".group" + groupsAbandoned;
         readOffset(group);
         commitOffset(group);
@@ -83,7 +92,10 @@ final class RebornTopic {
             reader.readToEnd(() -> true);
         }
         isReading = false;
+        var lastMove = CompletableFuture.runAsync(() -> operator.moveBlindly(partitions), Thread::startVirtualThread);
+        Await.sleep(Duration.ofMillis(ThreadLocalRandom.current().nextInt(MOVE_MILLIS)));
         delete(id.get());
+        lastMove.join();
     }
 
     /** Those of a life whose reader hasn't finished. A fresh reader shows whether the data or that client is at fault. */

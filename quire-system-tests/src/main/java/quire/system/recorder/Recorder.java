@@ -28,6 +28,7 @@ import quire.system.recorder.StockWriter.Mode;
 /** Creates the topics, keeps all the clients running until {@link #finish}, and then reads everything back. */
 public final class Recorder implements AutoCloseable {
     private static final Duration STEADY_PERIOD = Duration.ofMillis(200);
+    private static final Duration BRISK_PERIOD = Duration.ofMillis(25);
     private static final Duration HOT_PERIOD = Duration.ofMillis(10);
     private static final Duration PROBE_PERIOD = Duration.ofMillis(200);
     private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(90);
@@ -39,6 +40,7 @@ public final class Recorder implements AutoCloseable {
     private final Session session;
     private final Admin admin;
     private final Topics topics;
+    private final Operator operator;
     private final RebornTopic reborn;
     private final List<LongPredicate> steadyWriters = new ArrayList<>();
     private final Map<String, List<GroupMember>> groups = new HashMap<>();
@@ -49,23 +51,27 @@ public final class Recorder implements AutoCloseable {
         session = new Session(bootstrap, history);
         admin = Admin.create(session.clientSettings("admin"));
         topics = new Topics(session, admin, workload);
-        reborn = new RebornTopic(session, admin, "reborn." + topics.run);
-        startWriters(workload);
-        session.spawn("topic-maker", () -> session.every(Duration.ofSeconds(1), topics::createAnother));
-        session.spawn("tail", this::followTails);
-        session.spawn("backlog", () -> session.every(Duration.ofSeconds(2), this::rereadBacklog));
-        if (workload.thorough) {
-            session.spawn("reborn", () -> session.every(Duration.ZERO, reborn::liveOnce));
-            session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
-        }
-        if (!workload.noGroups) {
-            Stream.of("classic", "consumer").forEach(this::startGroup);
-        }
         Collection<Node> nodes = admin.describeCluster()
                 .nodes()
                 .toCompletionStage()
                 .toCompletableFuture()
                 .join();
+        operator = new Operator(session, List.copyOf(nodes));
+        reborn = new RebornTopic(session, admin, operator, "reborn." + topics.run);
+        startWriters(workload);
+        session.spawn("topic-maker", () -> session.every(Duration.ofSeconds(1), topics::createAnother));
+        session.spawn("tail", this::followTails);
+        session.spawn("backlog", () -> session.every(Duration.ofSeconds(2), this::rereadBacklog));
+        session.spawn("reborn", () -> session.every(Duration.ZERO, reborn::liveOnce));
+        if (!workload.noMoves) {
+            new MoveLoad(session, admin, operator, topics.moving).start();
+        }
+        if (workload.thorough) {
+            session.spawn("rounds", () -> session.every(Duration.ofMinutes(1), this::rereadSwept));
+        }
+        if (!workload.noGroups) {
+            Stream.of("classic", "consumer").forEach(this::startGroup);
+        }
         nodes.forEach(node -> startProbes(node, nodes.size(), workload));
         awaitProgress();
     }
@@ -73,6 +79,19 @@ public final class Recorder implements AutoCloseable {
     /** The busy partitions, whose leaders and followers are the ones worth hitting. */
     public List<TopicPartition> hotPartitions() {
         return topics.hot;
+    }
+
+    /** The partition that is kept for moves at which a fault is aimed. */
+    public TopicPartition aimedPartition() {
+        return topics.moving.aimed().getFirst();
+    }
+
+    public boolean movesPartitions() {
+        return !topics.moving.all().isEmpty();
+    }
+
+    public Operator operator() {
+        return operator;
     }
 
     /** Whether every steady writer has, on each of its partitions, had a write acknowledged that it sent since. */
@@ -83,6 +102,7 @@ public final class Recorder implements AutoCloseable {
     /** Call once the faults have stopped. */
     public void finish() throws InterruptedException {
         awaitProgress();
+        awaitPolicy();
         session.stop(RECOVERY_LIMIT.multipliedBy(2));
         checkThatProbesWereAnswered();
         chunks(topics.all()).parallelStream().forEach(this::readFinally);
@@ -110,9 +130,25 @@ public final class Recorder implements AutoCloseable {
         }
     }
 
+    /** A short recording could otherwise end before the policy has had its turn. */
+    private void awaitPolicy() {
+        try {
+            topics.moving.swinging().stream()
+                    .findFirst()
+                    .ifPresent(swinging -> Await.until(
+                            "the policy moves a hot partition",
+                            RECOVERY_LIMIT,
+                            () -> operator.look(swinging.topic()).stream().anyMatch(route -> route.moves() > 0)));
+        } catch (AssertionError e) {
+            session.history.mishap(e.toString());
+        }
+    }
+
     private void startWriters(Workload workload) {
-        startSteadyWriter("idempotent", Mode.IDEMPOTENT, "none", topics.steady);
-        startSteadyWriter("single-attempt", Mode.SINGLE_ATTEMPT, "lz4", topics.steadyAndHot());
+        startSteadyWriter("idempotent", Mode.IDEMPOTENT, "none", andMoving(topics.steady), STEADY_PERIOD);
+        startSteadyWriter(
+                "single-attempt", Mode.SINGLE_ATTEMPT, "lz4", andMoving(topics.steadyAndHot()), STEADY_PERIOD);
+        startSteadyWriter("brisk", Mode.IDEMPOTENT, "none", topics.moving.brisk(), BRISK_PERIOD);
 
         var hot = new StockWriter(session, new Writer("hot", true), Mode.IDEMPOTENT, "none");
         steadyWriters.add(since -> hot.hasWrittenSince(since, topics.hot));
@@ -130,13 +166,14 @@ public final class Recorder implements AutoCloseable {
         session.spawn("sweeper", this::sweep);
     }
 
-    private void startSteadyWriter(String name, Mode mode, String compression, List<TopicPartition> partitions) {
+    private void startSteadyWriter(
+            String name, Mode mode, String compression, List<TopicPartition> partitions, Duration period) {
         var writer = new StockWriter(session, new Writer(name, true), mode, compression);
         writer.lookUp(partitions);
         steadyWriters.add(since -> writer.hasWrittenSince(since, partitions));
         session.spawn(name, () -> {
             try (writer) {
-                session.every(STEADY_PERIOD, () -> partitions.forEach(p -> writer.send(p, QUIET_MESSAGE_BYTES)));
+                session.every(period, () -> partitions.forEach(p -> writer.send(p, QUIET_MESSAGE_BYTES)));
             }
         });
     }
@@ -162,7 +199,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     private void followTails() {
-        try (var reader = new StockReader(session, "tail", topics.steadyAndHot())) {
+        try (var reader = new StockReader(session, "tail", andMoving(topics.steadyAndHot()))) {
             reader.follow();
         }
     }
@@ -212,24 +249,33 @@ public final class Recorder implements AutoCloseable {
     }
 
     private List<TopicPartition> groupPartitions() {
-        return topics.steady.subList(0, Math.min(topics.steady.size(), Topics.GROUP_PARTITIONS));
+        return Stream.concat(topics.steady.stream().limit(Topics.GROUP_PARTITIONS), topics.moving.kept().stream())
+                .toList();
+    }
+
+    private List<TopicPartition> andMoving(List<TopicPartition> partitions) {
+        return Stream.concat(partitions.stream(), topics.moving.all().stream()).toList();
     }
 
     /** Each question has its own connection, so that one that hangs doesn't hold up the others. */
     private void startProbes(Node node, int nodeCount, Workload workload) {
-        List<TopicPartition> probed = topics.steadyAndHot().stream()
+        List<TopicPartition> probed = andMoving(topics.steadyAndHot().stream()
                 .limit((long) PROBED_PER_NODE * nodeCount)
-                .toList();
+                .toList());
+        List<TopicPartition> moving = topics.moving.all();
         Map<String, Consumer<Probe>> questions = new HashMap<>(Map.of(
                 "latest", probe -> probe.latestOffsets(probed),
-                "start", probe -> probe.startOffsets(topics.hot),
+                "start", probe -> probe.startOffsets(andMoving(topics.hot)),
                 "fetch", probe -> probe.fetch(probed),
                 "produce", probe -> probe.produce(probed),
                 "metadata",
                         probe -> probe.metadata(
                                 Stream.concat(probed.stream(), newestTopics()).toList())));
-        if (workload.thorough) {
-            questions.put("time", probe -> probe.offsetsForTime(probed));
+        if (workload.thorough || !moving.isEmpty()) {
+            questions.put("time", probe -> probe.offsetsForTime(workload.thorough ? probed : moving));
+        }
+        if (!moving.isEmpty()) {
+            questions.put("old", probe -> probe.fetchOld(moving));
         }
         groups.keySet().forEach(group -> questions.put(group, probe -> probe.groupOffsets(group, groupPartitions())));
         questions.forEach((topic, question) -> {

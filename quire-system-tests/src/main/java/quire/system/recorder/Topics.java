@@ -34,6 +34,7 @@ final class Topics {
     final List<TopicPartition> quiet;
     final List<TopicPartition> steady;
     final List<TopicPartition> hot;
+    final MovingTopics moving;
     final List<TopicPartition> late = new CopyOnWriteArrayList<>();
     private int lateAttempts;
 
@@ -61,6 +62,7 @@ final class Topics {
                 .toList();
         hot = create("hot", HOT_TOPICS, 1, workload.hotRetentionMillis);
         steady = quiet.subList(0, Math.min(quiet.size(), workload.steadyPartitions));
+        moving = workload.noMoves ? MovingTopics.NONE : MovingTopics.create(this, workload);
     }
 
     List<TopicPartition> steadyAndHot() {
@@ -73,7 +75,7 @@ final class Topics {
     }
 
     List<TopicPartition> all() {
-        return Stream.of(hot, quiet, late).flatMap(List::stream).toList();
+        return Stream.of(hot, quiet, moving.all(), late).flatMap(List::stream).toList();
     }
 
     /** Gives the controllers something new to forget. A topic whose creation is not confirmed is never used. */
@@ -98,7 +100,7 @@ final class Topics {
         return new NewTopic(name, partitions, (short) 3).configs(Map.of("retention.ms", "" + retentionMillis));
     }
 
-    private List<TopicPartition> create(String tenantPrefix, int count, int size, long retentionMillis) {
+    List<TopicPartition> create(String tenantPrefix, int count, int size, long retentionMillis) {
         List<TopicPartition> partitions = new ArrayList<>();
         for (int first = 0; first < count; first += TOPICS_PER_REQUEST) {
             List<NewTopic> topics = IntStream.range(first, Math.min(count, first + TOPICS_PER_REQUEST))

@@ -24,10 +24,13 @@ public final class Workload {
 
     @Option(
             names = "--thorough",
-            description = "Also looks up offsets by time, deletes records, keeps deleting and recreating a topic, and"
-                    + " reads the swept partitions every minute.")
+            description = "Also looks up offsets by time in partitions that stay where they are, and reads the swept"
+                    + " partitions every minute.")
     boolean thorough;
 
     @Option(names = "--no-groups", description = "Runs no consumer groups.")
     boolean noGroups;
+
+    @Option(names = "--no-moves", description = "Moves no partitions, as when the nodes' HTTP ports are out of reach.")
+    public boolean noMoves;
 }

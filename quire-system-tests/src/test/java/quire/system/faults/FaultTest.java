@@ -48,7 +48,9 @@ class FaultTest {
         ONE_FLUSHED_COPY(POWER_CUT_ALL_ONE_DISK_LOST),
         COPIED_DISKS(POWER_CUT_ALL_AFTER_COPY),
         UPKEEP(MAINTENANCE, REPLACE_CONTROLLER),
-        RESIZING(GROW_AND_SHRINK, DECOMMISSION, GONE_FOR_GOOD);
+        RESIZING(GROW_AND_SHRINK, DECOMMISSION, GONE_FOR_GOOD),
+        MOVES_AND_PROCESSES(KILL_MID_MOVE, PAUSE_MID_MOVE, OLD_DISK_MID_MOVE),
+        MOVES_AND_EQUIPMENT(ISOLATE_MID_MOVE, CUT_MID_MOVE, POWER_CUT_MID_MOVE, POWER_CUT_ALL_MID_MOVE);
 
         final List<FaultKind> kinds;
 
@@ -67,7 +69,9 @@ class FaultTest {
     @EnumSource
     @Execution(ExecutionMode.CONCURRENT)
     void promisesHoldThrough(Case faults) throws IOException {
-        assertPromisesHold(faults.kinds, "--seed", "1");
+        // Two rounds of the kinds that strike a move bring up each of its steps with each victim.
+        int rounds = faults.kinds.getFirst().strikesAMove() ? 2 : 1;
+        assertPromisesHold(faults.kinds, "--seed", "1", "--faults", "" + rounds * faults.kinds.size());
     }
 
     /** This seed slows each flush to 0.3 s, then twice to 2 s, and then hangs them. */

@@ -2,7 +2,7 @@ package quire.system.differential.client;
 
 /** Keeps sequences apart, by giving each the topics and groups of a tenant of its own. */
 public record Namespace(String tenant) {
-    String qualify(String name) {
+    public String qualify(String name) {
         return name.isEmpty() || name.startsWith("__") ? name : tenant + "." + name;
     }
 

@@ -91,6 +91,10 @@ public final class SequenceClient implements AutoCloseable {
         });
     }
 
+    public void forgetSessions() {
+        memory.forgetSessions();
+    }
+
     /** Waits until the coordinator has loaded the group. */
     public int coordinator(String group) {
         Await.until("group " + group + " has a coordinator", LIMIT, () -> {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a client has learnt of its topics, by their short names.
  *
  * <p>The two sides number epochs differently, and Quire may change a leader at any time. So an epoch stands for its
- * <em>era</em>: how many restarts came before it.
+ * <em>era</em>: how many restarts came before it. Each move adds an epoch to the era, and requests name an era by its last.
  */
 public final class TopicView {
     private static final int FAR_AHEAD = 1000;
@@ -22,11 +22,13 @@ public final class TopicView {
     /** What is known of one partition. It starts afresh when the topic is made again. */
     static final class PartitionView {
         final NavigableMap<Integer, Integer> firstEpochOfEra = new TreeMap<>();
+        final NavigableMap<Integer, Integer> lastEpochOfEra = new TreeMap<>();
         final Map<String, SentBatches> producers = new HashMap<>();
         int leader = -1;
         int epoch;
         long end;
         boolean trimmed;
+        boolean wasAskedToMove;
     }
 
     private final Map<String, List<String>> ids = new HashMap<>();
@@ -45,9 +47,14 @@ public final class TopicView {
                 .forEach(view -> view.producers.values().forEach(SentBatches::startOver));
     }
 
-    /** Whether a leader has changed since the last restart. */
+    /** Whether a leader has changed since the last restart, other than by a move that was asked for. */
     boolean hasMoved() {
         return moved;
+    }
+
+    /** The next Metadata answer may give these partitions the next epoch. */
+    public void expectMove(String topic, List<Integer> indexes) {
+        indexes.forEach(index -> partition(topic, index).wasAskedToMove = true);
     }
 
     /** Takes in a topic of a Metadata answer. Returns true if it has new partitions. */
@@ -66,7 +73,11 @@ public final class TopicView {
             PartitionView view = views.get(partition.path("partitionIndex").asInt());
             view.leader = partition.path("leaderId").asInt();
             view.epoch = partition.path("leaderEpoch").asInt();
-            moved |= view.firstEpochOfEra.computeIfAbsent(era, _ -> view.epoch) != view.epoch;
+            view.firstEpochOfEra.putIfAbsent(era, view.epoch);
+            int rise = view.epoch - view.lastEpochOfEra.getOrDefault(era, view.epoch);
+            moved |= rise != 0 && !(rise == 1 && view.wasAskedToMove);
+            view.lastEpochOfEra.put(era, view.epoch);
+            view.wasAskedToMove = false;
         }
         return grown;
     }
@@ -123,7 +134,7 @@ public final class TopicView {
 
     int epoch(String topic, int partition, String symbol) {
         PartitionView view = partition(topic, partition);
-        var eras = view.firstEpochOfEra;
+        var eras = view.lastEpochOfEra;
         return switch (symbol) {
             case "current" -> view.epoch;
             case "future" -> view.epoch + FAR_AHEAD;

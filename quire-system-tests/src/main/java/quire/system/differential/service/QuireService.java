@@ -5,7 +5,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import quire.system.Await;
+import quire.system.MoveClient;
+import quire.system.MoveClient.Journal;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
 import quire.system.differential.sequence.RestartStep;
@@ -60,6 +63,25 @@ public final class QuireService implements ComparedService {
     private void awaitService() {
         nodes().forEach(id -> cluster.node(id).awaitReady());
         Await.until("Quire serves", Duration.ofMinutes(2), () -> RecoveryCheck.servesAll(this));
+    }
+
+    /** A journal takes no partition while one of its three nodes is down. */
+    public boolean canMove() {
+        return nodes().size() == NODES;
+    }
+
+    /** To a quiet journal, from which the policy has no reason to move them on. Returns whether that was confirmed. */
+    public boolean move(String topic, List<Integer> partitions, int leader, RandomGenerator dice) {
+        // The clients ask this node for metadata, so they find the new leader as soon as the move is confirmed.
+        var client = new MoveClient(cluster.node(nodes().getFirst()).httpAddress(), Duration.ofSeconds(30));
+        List<Journal> journals = client.journals().stream()
+                .filter(journal -> journal.isQuiet() && journal.leader() == leader)
+                .toList();
+        return !journals.isEmpty()
+                && client.move(
+                        topic,
+                        partitions,
+                        journals.get(dice.nextInt(journals.size())).id());
     }
 
     @Override
