@@ -83,6 +83,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [fewer-wake-ups](fewer-wake-ups.md): resting between turns when the machine is short of CPU
 - [less-inlining](less-inlining.md): so that a new node spends its CPU on clients, not on compiling
 - [a-window-that-sizes-itself](a-window-that-sizes-itself.md): how much one tenant may have uncommitted
+- [pacing-bulk-bytes](pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
 - [backlogs-and-the-event-loop](backlogs-and-the-event-loop.md): why a replay delayed its neighbours
 - [giving-memory-back](giving-memory-back.md): shrinking the heap of an idle node
 

@@ -117,6 +117,9 @@ final class Link {
     private void use(Channel connected) {
         channel = connected;
         peer = null;
+        if (lane == Message.Lane.HOT) {
+            Sockets.preferCubic(connected);
+        }
         if (lane.isPaced()) {
             outlet = links.shaper().open(node, connected);
         } else if (lane == Message.Lane.DATA) {

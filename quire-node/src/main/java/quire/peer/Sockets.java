@@ -3,6 +3,7 @@ package quire.peer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -14,9 +15,12 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -46,6 +50,10 @@ public final class Sockets {
     private static final int PROBE_SECONDS = 15;
 
     private static final WriteBufferWaterMark QUEUED_BYTES = new WriteBufferWaterMark(16 << 20, 32 << 20);
+
+    private static final int CONGESTION_NAME_BYTES = 16;
+    private static final RawUnixChannelOption TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, CONGESTION_NAME_BYTES);
 
     private final EventLoop loop;
     private final InetSocketAddress bound;
@@ -152,5 +160,21 @@ public final class Sockets {
         }
         channel.pipeline().addLast(handler);
         open.add(channel);
+    }
+
+    /**
+     * BBR all but stops a connection for 200 ms every 10 s, to measure the path. What was paced meanwhile then leaves in a
+     * burst, and fills the queue that pacing keeps empty. CUBIC is Linux's own default.
+     */
+    static void preferCubic(Channel channel) {
+        if (!(channel instanceof EpollSocketChannel) || !channel.isOpen()) {
+            return;
+        }
+        var name = ByteBuffer.allocateDirect(CONGESTION_NAME_BYTES).put("cubic".getBytes(StandardCharsets.US_ASCII));
+        try {
+            channel.config().setOption(TCP_CONGESTION, name.clear());
+        } catch (ChannelException _) {
+            // The machine's administrator doesn't allow it.
+        }
     }
 }
