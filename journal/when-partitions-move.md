@@ -40,7 +40,8 @@ What we got wrong first:
   turns on ten real nodes, up to 33 partitions were moved in a second, and later turns began with one node at up to 3.4 times the
   mean. That run averaged 1.22. A partition whose rate is falling now stays put, and a second run averaged 1.12. The two are not
   strictly comparable: the second used a linger of 40 ms in place of 5, and less quiet traffic. Each had 100 hot partitions from
-  43 tenants, at 25 MB/s for three minutes, and verified every message.
+  43 tenants, at 25 MB/s for three minutes, and verified every message. Once the model's leaders were out of step too, it showed
+  the same for rates that rise together, so now any partition whose rate is changing waits.
 
 ## Slow nodes
 

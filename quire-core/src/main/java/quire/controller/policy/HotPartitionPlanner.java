@@ -27,8 +27,8 @@ final class HotPartitionPlanner {
 
     private static final int MOST_URGENCY = 4;
 
-    /** A partition that falls to this part of its rate in a second is relieving its node by itself. */
-    private static final double FADING = 0.85;
+    /** While a rate changes by more than this in a second, some leaders have reported the change and others haven't. */
+    private static final double STEADY = 0.15;
 
     /** By how much a move must lower the partition's {@linkplain NodeLoads#burden burden}. */
     private static final double LEAST_RELIEF = 0.16;
@@ -103,7 +103,7 @@ final class HotPartitionPlanner {
             if (worth > 1) {
                 long id = one.partition().partitionId();
                 int seconds = (int) Math.min(worth, MOST_URGENCY);
-                if (before.get(id) instanceof Candidate earlier && one.cost() > FADING * earlier.cost()) {
+                if (before.get(id) instanceof Candidate earlier && Math.abs(one.cost() - earlier.cost()) < STEADY * earlier.cost()) {
                     seconds += earlier.seconds();
                 }
                 candidates.put(id, new Candidate(seconds, one.cost()));
