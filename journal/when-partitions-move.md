@@ -24,11 +24,11 @@ tenth of a second. Figures are the busiest node's led load over the mean.
 
 | | |
 |---|---|
-| Starting in ten journals, a minute later, Zipf 0.3 and 0.5 | 1.08 and 1.08, with no partition moved twice |
+| Starting in ten journals, a minute later, Zipf 0.3 and 0.5 | 1.08 and 1.07, in 301 moves |
 | The same at Zipf 0.75 and 1 | The hottest partition alone on its node: 2.27 and 4.78 |
 | New tenants every 30 s for 30 minutes, averaged | 1.10, with at most 4 pieces |
-| The same 130 tenants take the turns | 1.12, with at most 6 pieces |
-| Grown from 3 nodes to 30 with 150,000 partitions | 1.07, and 1.01 for led partitions, in 283 commits |
+| The same 130 tenants take the turns | 1.13, with at most 7 pieces |
+| Grown from 3 nodes to 30 with 150,000 partitions | 1.05, and 1.01 for led partitions, in 282 commits |
 
 What we got wrong first:
 
@@ -40,8 +40,7 @@ What we got wrong first:
   turns on ten real nodes, up to 33 partitions were moved in a second, and later turns began with one node at up to 3.4 times the
   mean. That run averaged 1.22. A partition whose rate is falling now stays put, and a second run averaged 1.12. The two are not
   strictly comparable: the second used a linger of 40 ms in place of 5, and less quiet traffic. Each had 100 hot partitions from
-  43 tenants, at 25 MB/s for three minutes, and verified every message. Once the model's leaders were out of step too, it showed
-  the same for rates that rise together, so now any partition whose rate is changing waits.
+  43 tenants, at 25 MB/s for three minutes, and verified every message. Since then, a partition whose rate is rising waits too.
 
 ## Slow nodes
 

@@ -109,6 +109,21 @@ class SlowNodeTest {
     }
 
     @Test
+    void soDoesTheOnlyHotPartition() {
+        ModelCluster cluster = new ModelCluster(6, 600, 1);
+        long hot = cluster.partitionsOf(0).getFirst();
+        cluster.traffic.heat(List.of(hot), 0, 1e7);
+        cluster.traffic.utilisation = 0.05;
+        cluster.run(20);
+        int follower = cluster.journalOf(hot).replicas().getLast();
+
+        cluster.traffic.speeds.put(follower, 0.03);
+        cluster.run(30);
+
+        assertThat(cluster.journalOf(hot).replicas()).doesNotContain(follower);
+    }
+
+    @Test
     void aClusterThatIsSaturatedThroughoutMovesNothingForThat() {
         ModelCluster cluster = settled(0.5);
         ModelCluster idle = settled(0.5);

@@ -33,6 +33,9 @@ final class HotPartitionPlanner {
     /** By how much a move must lower the partition's {@linkplain NodeLoads#burden burden}. */
     private static final double LEAST_RELIEF = 0.16;
 
+    /** Many others must make way for a partition of this share, so it moves only to relieve its leader. */
+    private static final double LARGE = 0.5;
+
     /** A partition with this many pieces needs twice the reason to move. */
     private static final double RELUCTANT_PIECES = 8;
 
@@ -147,10 +150,14 @@ final class HotPartitionPlanner {
             return 0;
         }
         loads.add(from.id(), -one.cost());
+        double share = loads.shareOf(one.cost());
         double relief = loads.burden(from) - loads.burden(to);
+        if (share >= LARGE) {
+            relief = Math.min(relief, NodeLoads.SENDS * (loads.led(from.preferredLeader()) - loads.led(to.preferredLeader())));
+        }
         loads.add(from.id(), one.cost());
         // Errors of measurement grow with the partitions, and would otherwise pass a large one round.
-        double doubt = Math.min(1, loads.shareOf(one.cost())) / 2;
+        double doubt = Math.min(1, share) / 2;
         return relief / (LEAST_RELIEF * (1 + one.partition().pieces() / RELUCTANT_PIECES) + doubt);
     }
 

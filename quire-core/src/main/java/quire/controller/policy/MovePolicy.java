@@ -122,6 +122,7 @@ public final class MovePolicy implements BalancingPolicy {
         choosePreferredLeaders(pending, calm);
         List<JournalRow> targets = hotTargets(topology);
         evacuate(targets, topology);
+        tryOversizedElsewhere(targets, topology);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
         List<Choice> choices =
@@ -173,6 +174,17 @@ public final class MovePolicy implements BalancingPolicy {
         List<Choice> choices =
                 HotPartitionPlanner.evacuate(hot, targets, loads, topology, row -> trouble(row, topology));
         request(choices, loads, topology, "from quiet or unhealthy ones");
+    }
+
+    /** Only a move can show whether such a partition's node is slow, or merely has too much to do. */
+    private void tryOversizedElsewhere(List<JournalRow> targets, Topology topology) {
+        List<Located> hot = reports.hotPartitions();
+        NodeLoads loads = loads(hot, topology);
+        List<Located> untried = hot.stream()
+                .filter(one -> isOversized(one, loads) && !oversized.contains(one.partition().partitionId()))
+                .toList();
+        List<JournalRow> prompt = targets.stream().filter(row -> slowNodes.relief(row) == 0).toList();
+        request(HotPartitionPlanner.evacuate(untried, prompt, loads, topology, slowNodes::relief), loads, topology, "away from a late node");
     }
 
     /** The hot journals that can receive, and have the least trouble of those that can. */

@@ -15,7 +15,7 @@ final class NodeLoads {
     private static final double LEAST_MEAN = 1 << 20;
 
     /** A leader sends each byte to two followers and a consumer. */
-    private static final int SENDS = 3;
+    static final int SENDS = 3;
 
     private final Topology topology;
     private final IntToDoubleFunction handicap;

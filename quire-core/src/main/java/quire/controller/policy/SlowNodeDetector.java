@@ -79,6 +79,9 @@ final class SlowNodeDetector {
         boolean hasCaughtUp;
         int secondsBehind;
 
+        /** In seconds. Lateness outlasts the load that caused it. */
+        int overloadFadesIn;
+
         Verdict(int node, int step) {
             this.node = node;
             this.step = step;
@@ -119,6 +122,7 @@ final class SlowNodeDetector {
                 .toArray();
         Circumstances now = circumstances(topology);
         for (Verdict verdict : verdicts.values()) {
+            verdict.overloadFadesIn = shares.applyAsDouble(verdict.node) > FAIR_LOAD ? RelativeLatency.LASTING_SECONDS : Math.max(0, verdict.overloadFadesIn - 1);
             if (!topology.takesWork(verdict.node)
                     || detector.startedWithin(verdict.node, WARM_UP_SECONDS)
                     || now.withPassingWork().contains(verdict.node)
@@ -168,7 +172,7 @@ final class SlowNodeDetector {
         if (delay != null
                 && verdict.asFollower.observe(
                         (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries())) {
-            boolean mayBeLoad = shares > (verdict.step == 0 ? LITTLE_LOAD : FAIR_LOAD);
+            boolean mayBeLoad = verdict.overloadFadesIn > 0 || (verdict.step == 0 && shares > LITTLE_LOAD);
             int next = mayBeLoad ? LESS_LOAD : NO_LEADERSHIP;
             if (!mayBeLoad && verdict.step == NO_LEADERSHIP && ++verdict.lateSpells == SPELLS_BEFORE_LAST_STEP) {
                 next = NO_PARTITIONS;
