@@ -52,6 +52,9 @@ speed, all five were emptied. Each node replicates with only four others, so tha
 five nodes came to hold twice the mean. Taking hot load away first leaves those four at 0.55 of a share with all their quiet
 journals, and the most held is 1.42.
 
+A partition that fills a node made that node a little late in the model, was moved for it, and 40 others had to make way. We first
+blamed noise in the rates, and changed three rules before we looked. Mild lateness now doesn't count against an overloaded node.
+
 ## New homes
 
 Fullness is counted by home, and as the mean over a node's journals. Counting by present journal, or by present leader, would let

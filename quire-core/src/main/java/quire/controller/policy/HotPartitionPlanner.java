@@ -106,7 +106,8 @@ final class HotPartitionPlanner {
             if (worth > 1) {
                 long id = one.partition().partitionId();
                 int seconds = (int) Math.min(worth, MOST_URGENCY);
-                if (before.get(id) instanceof Candidate earlier && Math.abs(one.cost() - earlier.cost()) < STEADY * earlier.cost()) {
+                if (before.get(id) instanceof Candidate earlier
+                        && Math.abs(one.cost() - earlier.cost()) < STEADY * earlier.cost()) {
                     seconds += earlier.seconds();
                 }
                 candidates.put(id, new Candidate(seconds, one.cost()));
@@ -153,7 +154,8 @@ final class HotPartitionPlanner {
         double share = loads.shareOf(one.cost());
         double relief = loads.burden(from) - loads.burden(to);
         if (share >= LARGE) {
-            relief = Math.min(relief, NodeLoads.SENDS * (loads.led(from.preferredLeader()) - loads.led(to.preferredLeader())));
+            relief = Math.min(
+                    relief, NodeLoads.SENDS * (loads.led(from.preferredLeader()) - loads.led(to.preferredLeader())));
         }
         loads.add(from.id(), one.cost());
         // Errors of measurement grow with the partitions, and would otherwise pass a large one round.

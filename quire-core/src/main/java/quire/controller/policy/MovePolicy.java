@@ -181,10 +181,16 @@ public final class MovePolicy implements BalancingPolicy {
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
         List<Located> untried = hot.stream()
-                .filter(one -> isOversized(one, loads) && !oversized.contains(one.partition().partitionId()))
+                .filter(one -> isOversized(one, loads)
+                        && !oversized.contains(one.partition().partitionId()))
                 .toList();
-        List<JournalRow> prompt = targets.stream().filter(row -> slowNodes.relief(row) == 0).toList();
-        request(HotPartitionPlanner.evacuate(untried, prompt, loads, topology, slowNodes::relief), loads, topology, "away from a late node");
+        List<JournalRow> prompt =
+                targets.stream().filter(row -> slowNodes.relief(row) == 0).toList();
+        request(
+                HotPartitionPlanner.evacuate(untried, prompt, loads, topology, slowNodes::relief),
+                loads,
+                topology,
+                "away from a late node");
     }
 
     /** The hot journals that can receive, and have the least trouble of those that can. */

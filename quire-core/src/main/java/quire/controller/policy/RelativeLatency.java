@@ -8,6 +8,7 @@ final class RelativeLatency {
     private static final double NEGLIGIBLE_MICROS = 8_000;
 
     private static final double LATE = 1.75;
+    private static final double VERY_LATE = 2.5;
     private static final double ON_TIME = 1.25;
 
     /** No second counts for more, so that one pause doesn't pass for lasting slowness. */
@@ -36,6 +37,10 @@ final class RelativeLatency {
 
     boolean isLate() {
         return ratio > LATE;
+    }
+
+    boolean isVeryLate() {
+        return ratio > VERY_LATE;
     }
 
     boolean isOnTime() {

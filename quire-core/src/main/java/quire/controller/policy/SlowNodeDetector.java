@@ -86,6 +86,11 @@ final class SlowNodeDetector {
             this.node = node;
             this.step = step;
         }
+
+        /** A partition that fills a node would make any other a little late too. */
+        boolean isExplainedByLoad(RelativeLatency latency) {
+            return overloadFadesIn > 0 && !latency.isVeryLate();
+        }
     }
 
     /** @param withPassingWork the nodes that lead for an absent one, or are copying a journal */
@@ -122,7 +127,9 @@ final class SlowNodeDetector {
                 .toArray();
         Circumstances now = circumstances(topology);
         for (Verdict verdict : verdicts.values()) {
-            verdict.overloadFadesIn = shares.applyAsDouble(verdict.node) > FAIR_LOAD ? RelativeLatency.LASTING_SECONDS : Math.max(0, verdict.overloadFadesIn - 1);
+            verdict.overloadFadesIn = shares.applyAsDouble(verdict.node) > FAIR_LOAD
+                    ? RelativeLatency.LASTING_SECONDS
+                    : Math.max(0, verdict.overloadFadesIn - 1);
             if (!topology.takesWork(verdict.node)
                     || detector.startedWithin(verdict.node, WARM_UP_SECONDS)
                     || now.withPassingWork().contains(verdict.node)
@@ -171,7 +178,8 @@ final class SlowNodeDetector {
         Delay delay = delays.get(verdict.node);
         if (delay != null
                 && verdict.asFollower.observe(
-                        (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries())) {
+                        (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries())
+                && !verdict.isExplainedByLoad(verdict.asFollower)) {
             boolean mayBeLoad = verdict.overloadFadesIn > 0 || (verdict.step == 0 && shares > LITTLE_LOAD);
             int next = mayBeLoad ? LESS_LOAD : NO_LEADERSHIP;
             if (!mayBeLoad && verdict.step == NO_LEADERSHIP && ++verdict.lateSpells == SPELLS_BEFORE_LAST_STEP) {
@@ -203,7 +211,7 @@ final class SlowNodeDetector {
     private void judgeAsLeader(Verdict verdict, double micros, double medianMicros) {
         if (medianMicros > SATURATED_MICROS) {
             verdict.asLeader.forget();
-        } else if (verdict.asLeader.observe(micros, medianMicros)) {
+        } else if (verdict.asLeader.observe(micros, medianMicros) && !verdict.isExplainedByLoad(verdict.asLeader)) {
             String reason = "keeps committing late as a leader, " + verdict.asLeader;
             relieve(verdict, LESS_LOAD, MOST_RELIEVED_ON_SUSPICION, reason);
         }
