@@ -22,6 +22,20 @@ number of restarts before it. Kafka's one node and Quire's journals count differ
 Pipelined requests go to both in one write, except that the test waits after a change to Kafka's metadata: Kafka confirms
 those before its broker has applied them.
 
+## Moves
+
+Once a tenant's topics were born in one journal, no request was split among leaders any more. So new partitions are now moved
+apart, and two in three of the data requests that begin a pipeline are preceded by a move of about half their topics' partitions.
+A hash of the request decides which, so seeds give the same sequences as before, and a shortened one keeps its moves.
+
+The normaliser didn't change. The client did in two ways. A move adds an epoch within an era, so `'previous'` and `'first'` now name
+an era's last epoch, which ends where Kafka's one epoch does. And both sides open new fetch sessions after a move. A change of
+epoch that no move explains still counts as a failover.
+
+Moves go only to quiet journals, which the policy has no reason to leave, and none is possible while one of the three nodes is down.
+A sequence waits for its own move, so a request that races a move is not compared: Kafka has nothing like the refusals that are then
+allowed. The fault test covers that. The first two rounds agreed at once, over 12,506 requests and 2,965 moves.
+
 ## What went wrong
 
 - **It compared no messages at first.** Kafka's JSON converter writes every `records` field as empty, so both sides always

@@ -4,8 +4,9 @@ import picocli.CommandLine.Option;
 
 /** The size of the load, as command-line options. */
 public final class Workload {
+    /** Enough to leave one in each of five nodes' quiet journals once the hot partitions have moved out. */
     @Option(names = "--partitions", description = "Quiet partitions.")
-    int partitions = 50;
+    int partitions = 60;
 
     @Option(
             names = "--steady-partitions",
