@@ -152,6 +152,19 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
                 apply(new Change.PutJournal(cluster.topology().journal(journal).withLeader(NODE))));
     }
 
+    /** This node hears from a follower that it no longer leads, and has yet to hear who does. */
+    public void depose(int journal) {
+        onEngine(() -> {
+            led.remove(journal);
+            listeners.forEach(listener -> listener.leadershipChanged(journal));
+        });
+    }
+
+    /** Tells the partition's parked fetches that it has left, though it may not have arrived. */
+    public void depart(Route route) {
+        onEngine(() -> listeners.forEach(listener -> listener.moved(route.partitionId())));
+    }
+
     /** Commits a new route. No journal serves the partition until {@link #finishMove}. */
     public Route beginMove(Topic topic, int index, int to) {
         Route before = cluster.catalog().routeOf(topic, index);

@@ -156,6 +156,29 @@ class MovingPartitionTest {
         assertThat(Errors.forCode(fetched.getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
+    @Test
+    void aFetchThatWasParkedAlreadyDoesNotWaitOutItsLongPollForAMoveThatIsStuck() {
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.depart(node.broker.beginMove(topic, 0, 1));
+
+        assertThat(values(reply())).isEmpty();
+        var fetched = partitions(consumer.call(fetch(topic, 0), FetchResponseData.class));
+        assertThat(Errors.forCode(fetched.getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
+    void aDeposedLeaderRefusesAParkedFetchThoughItsPartitionHasOnceMoved() {
+        node.broker.finishMove(node.broker.beginMove(topic, 0, 1));
+        consumer.send(fetch(topic, 0));
+        awaitParked();
+
+        node.broker.depose(1);
+
+        assertThat(Errors.forCode(partitions(reply()).getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void aTopicThatIsDeletedHalfwayThroughMetadataIsNotShownBackWhereItWasBorn(int readThatDeletes) {

@@ -38,6 +38,9 @@ final class Cursor {
     boolean forgotten;
     /** Set by a {@link LeadershipAudit}, until the client has been told. */
     boolean leaderInDoubt;
+    /** The number of the piece from which it was last served. */
+    int piece;
+
     /** Until when it may wait for this node to start serving its partition; 0 if it doesn't. */
     long earlyUntilNanos;
     /** Its part of the reply being put together. */

@@ -92,7 +92,7 @@ final class Draft {
             cursor.earlyUntilNanos = 0;
             return false;
         }
-        if (cursor.earlyUntilNanos == 0 && (cursor.watch == null || route.hasMoved())) {
+        if (cursor.earlyUntilNanos == 0 && (cursor.watch == null || route.piece() != cursor.piece)) {
             cursor.earlyUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Directory.EARLY_MILLIS);
         }
         session.watches.attach(cursor, route);
@@ -101,6 +101,7 @@ final class Draft {
 
     private void examine(Cursor cursor, Location.Here here) {
         cursor.earlyUntilNanos = 0;
+        cursor.piece = here.route().piece();
         session.watches.attach(cursor, here.route()).arm();
         // If the leadership or the topic has changed since it was located, that news is still in the mailbox.
         long start = here.startOffset();

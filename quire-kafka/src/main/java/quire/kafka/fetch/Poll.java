@@ -50,6 +50,10 @@ final class Poll implements Runnable {
     private final Harvest harvest;
     private final Draft draft;
     private final Alarms.Alarm deadline = new Alarms.Alarm(this::expire);
+
+    /** Nothing tells a cursor that the partition which it waits for won't come, and it may begin to wait at any time. */
+    private Alarms.@Nullable Alarm earlyDeadline;
+
     private @Nullable Runnable placeInLine;
     private State state = State.LOOKING;
     private boolean deadlineSet;
@@ -135,7 +139,11 @@ final class Poll implements Runnable {
             answer();
         } else {
             if (!deadlineSet) {
-                setDeadline(draft.hasEarlyCursors() ? Math.min(maxWaitMillis, Directory.EARLY_MILLIS) : maxWaitMillis);
+                setDeadline(maxWaitMillis);
+            }
+            if (draft.hasEarlyCursors() && earlyDeadline == null) {
+                earlyDeadline = new Alarms.Alarm(this::expire);
+                loop.alarms().set(earlyDeadline, Directory.EARLY_MILLIS);
             }
             become(State.PARKED);
         }
@@ -204,6 +212,9 @@ final class Poll implements Runnable {
     private void end() {
         become(State.ENDED);
         deadline.cancel();
+        if (earlyDeadline != null) {
+            earlyDeadline.cancel();
+        }
         if (placeInLine != null) {
             exchange.replies().leaveLine(placeInLine);
         }
