@@ -1,7 +1,9 @@
 package quire.broker.retention;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
@@ -48,7 +50,8 @@ public final class HistoryDeletions {
         if (waiting.isEmpty()) {
             return;
         }
-        var batch = new HistoryTrimBatch(journal);
+        // A request may list one partition any number of times, and the highest offset serves for all.
+        Map<Partition, Long> due = new LinkedHashMap<>();
         for (Request request : takeWaiting()) {
             Partition piece = request.piece();
             long waited = tick - request.firstTick();
@@ -61,10 +64,12 @@ public final class HistoryDeletions {
             } else {
                 waiting.add(request);
                 if (waited % RETRY_TICKS == 0) {
-                    batch.trim(piece, request.offset(), RetentionLimits.NONE);
+                    due.merge(piece, request.offset(), Math::max);
                 }
             }
         }
+        var batch = new HistoryTrimBatch(journal);
+        due.forEach((piece, offset) -> batch.trim(piece, offset, RetentionLimits.NONE));
         batch.carryOut(log, network);
     }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +15,7 @@ import quire.broker.Outcome;
 import quire.model.Quota;
 import quire.model.TenantCommand;
 import quire.model.Topic;
+import quire.protocol.ReplicationMessage;
 import quire.protocol.TrimMessage;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
@@ -41,6 +44,32 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         assertThat(earlierPieces()).isEmpty();
         assertThat(List.of(piecesIn(first), piecesIn(second), piecesIn(third))).containsExactly(0L, 1L, 0L);
         assertThat(orders.produce("next").awaitAcknowledged()).isEqualTo(5);
+    }
+
+    @Test
+    void aRequestThatListsOnePartitionThousandsOfTimesCostsTheJournalsNoMoreThanOnce() {
+        spreadThirtyMessages();
+        var questions = new AtomicInteger();
+        var largestEntry = new AtomicInteger();
+        cluster.network().hold(sent -> {
+            if (sent.message() instanceof TrimMessage.LocateTrims locate) {
+                questions.addAndGet(locate.queries().size());
+            } else if (sent.message() instanceof ReplicationMessage.Append append) {
+                append.entries()
+                        .forEach(entry ->
+                                largestEntry.accumulateAndGet(entry.payload().sizeBytes(), Math::max));
+            }
+            return false;
+        });
+
+        var trims = IntStream.range(0, 3000)
+                .mapToObj(i -> orders.trimVia(orders.leader(), 11 + i % 4))
+                .toList();
+
+        assertThat(trims).map(cluster::await).containsOnly(Outcome.OK);
+        assertThat(start()).isEqualTo(14);
+        assertThat(largestEntry).hasValueLessThan(1000);
+        assertThat(questions).hasValue(1);
     }
 
     @Test
