@@ -75,8 +75,8 @@ public final class JournalPool {
             return;
         }
         if (layout.width() == PoolLayout.ANY_WIDTH) {
-            placeOneByOne(QUIET, quiet, pending);
-            placeOneByOne(HOT, hot, pending);
+            placeOneByOne(QUIET, quiet, workers(topology), pending);
+            placeOneByOne(HOT, hot, workers(topology), pending);
         } else {
             List<Planned> planned = new ArrayList<>(chooseLeaders(QUIET, quiet, topology));
             planned.addAll(chooseLeaders(HOT, hot, topology));
@@ -94,17 +94,24 @@ public final class JournalPool {
                 workers(topology).size());
     }
 
-    /** For the group shards, as they are created. */
+    /** For the group shards, as they are created. They never move, so this can't wait for absent nodes to return. */
     void addGroupJournals(PendingCommit pending, int shards) {
-        int unused = Math.max(0, shards - count(GROUPS, pending.topology()));
-        placeOneByOne(GROUPS, Math.min(unused, missing(GROUPS, pending.topology(), shards)), pending);
+        Topology topology = pending.topology();
+        List<NodeInfo> nodes = topology.nodes().values().stream()
+                .sorted(Comparator.comparing((NodeInfo node) -> !node.takesWork())
+                        .thenComparing(node -> !node.isRunning()))
+                .limit(Math.max(workers(topology).size(), JournalRow.COPIES))
+                .toList();
+        if (nodes.size() >= JournalRow.COPIES) {
+            int wanted = Math.min(shards, layout.wanted(GROUPS, nodes.size(), shards));
+            placeOneByOne(GROUPS, wanted - count(GROUPS, topology), nodes, pending);
+        }
     }
 
-    private void placeOneByOne(JournalKind kind, int journals, PendingCommit pending) {
+    private void placeOneByOne(JournalKind kind, int journals, List<NodeInfo> nodes, PendingCommit pending) {
         var placer = new ReplicaPlacer(pending.topology(), layout.width());
-        List<NodeInfo> workers = workers(pending.topology());
         for (int made = 0; made < journals; made++) {
-            pending.put(placer.newJournal(pending.topology().journals().size(), kind, workers));
+            pending.put(placer.newJournal(pending.topology().journals().size(), kind, nodes));
         }
     }
 

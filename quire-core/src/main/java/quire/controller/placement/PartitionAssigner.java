@@ -1,6 +1,8 @@
 package quire.controller.placement;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -23,6 +25,10 @@ public final class PartitionAssigner {
     private final int together;
     private final Int2IntOpenHashMap held = new Int2IntOpenHashMap();
     private final Int2IntOpenHashMap led = new Int2IntOpenHashMap();
+
+    /** These take no writes just now, and no partition could move out of one. */
+    private final IntSet stalled = new IntOpenHashSet();
+
     private long partitionCount;
 
     public PartitionAssigner(Catalog catalog, PendingCommit pending, JournalPool pool) {
@@ -34,6 +40,9 @@ public final class PartitionAssigner {
         for (JournalRow row : pending.topology().journals()) {
             if (row.kind() == JournalKind.QUIET) {
                 count(row, catalog.partitionsIn(row.id()));
+                if (!row.hasLeader() || pending.topology().inSyncNodes(row).size() < JournalRow.MIN_COPIES) {
+                    stalled.add(row.id());
+                }
             }
         }
     }
@@ -67,7 +76,7 @@ public final class PartitionAssigner {
             return topic.withJournals(journals);
         }
         int home = had > 0 ? homeWithRoom(topic, partitions - had) : tenantsHome(topic, partitions, siblings);
-        if (home != JournalRow.NOBODY && pending.topology().journal(home).hasLeader()) {
+        if (home != JournalRow.NOBODY && !stalled.contains(home)) {
             place(journals, had, partitions, pending.topology().journal(home));
         } else {
             spread(journals, had, together);
@@ -129,8 +138,8 @@ public final class PartitionAssigner {
     }
 
     private int compare(JournalRow one, JournalRow other, Int2IntOpenHashMap turns) {
-        if (one.hasLeader() != other.hasLeader()) {
-            return one.hasLeader() ? -1 : 1;
+        if (stalled.contains(one.id()) != stalled.contains(other.id())) {
+            return stalled.contains(one.id()) ? 1 : -1;
         }
         int order = turns.get(one.preferredLeader()) - turns.get(other.preferredLeader());
         if (order == 0) {
