@@ -73,6 +73,9 @@ final class Membership {
 
     void review(Topology topology) {
         own.headroom = node.headroom();
+        if (isInOrder(topology)) {
+            return;
+        }
         List<Progress> agreed = running(set.row().inSync());
         if (isUnfitToLead(agreed)) {
             request(new JournalRequest.Resign(set.row().id(), set.row().epoch(), JournalRow.NOBODY, true));
@@ -89,6 +92,27 @@ final class Membership {
                 || !Set.copyOf(wanted).equals(Set.copyOf(set.row().inSync()))) {
             request(set.propose(wanted));
         }
+    }
+
+    /** The usual case, in which the rest of a review would change nothing: the agreed set is all the replicas, and all are fit. */
+    private boolean isInOrder(Topology topology) {
+        int replicas = feeds.size() + 1;
+        if (set.hasOpenProposal()
+                || set.awaited().size() != replicas
+                || !set.isAgreed(own.member)
+                || !isFit(own)) {
+            return false;
+        }
+        for (FollowerFeed feed : feeds.values()) {
+            if (!set.isAgreed(feed.progress.member) || !isFit(feed.progress) || !isOnDuty(feed.progress, topology)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static boolean isFit(Progress progress) {
+        return !isLagging(progress) && !progress.isDiskFull() && progress.silentTicks <= MAX_SILENT_TICKS;
     }
 
     /** When it can reach nobody, or is the only one in trouble, it must go rather than evict a healthy pair. */

@@ -111,6 +111,9 @@ final class PieceServer {
 
     void tick() {
         tick++;
+        if (jobs.isEmpty()) {
+            return;
+        }
         List<Job> expired = jobs.values().stream()
                 .flatMap(own -> own.values().stream())
                 .filter(job -> job.untilTick <= tick)

@@ -31,6 +31,8 @@ public final class ProducerExpiry {
     private final ClusterState cluster;
     private final int maxProducersPerNode;
     private boolean awaitsCommit;
+    private Topology counted = Topology.EMPTY;
+    private int maxProducers = 1;
 
     public ProducerExpiry(Replica replica, ClusterState cluster, int maxProducersPerNode) {
         this.replica = replica;
@@ -44,6 +46,9 @@ public final class ProducerExpiry {
             return;
         }
         ProducerTable producers = replica.state().producers();
+        if (producers.size() == 0) {
+            return;
+        }
         int limit = maxProducersPerJournal();
         long staleBefore = nowMillis - nowMillis % STEP_MILLIS - LIFETIME_MILLIS;
         List<Payload.ProducerCutoff> cutoffs = producers.size() > limit
@@ -57,8 +62,17 @@ public final class ProducerExpiry {
         }
     }
 
+    /** Every leader asks at every tick, and the answer takes a look at all the cluster's journals. */
     private int maxProducersPerJournal() {
         Topology topology = cluster.topology();
+        if (topology != counted) {
+            counted = topology;
+            maxProducers = maxProducersIn(topology);
+        }
+        return maxProducers;
+    }
+
+    private int maxProducersIn(Topology topology) {
         // No producer writes to a group journal.
         long journals = topology.journals().stream()
                 .filter(row -> row.kind() != JournalKind.GROUPS)

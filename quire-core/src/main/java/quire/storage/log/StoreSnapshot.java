@@ -17,6 +17,14 @@ public record StoreSnapshot(
         Set<DataFile> pinned,
         long retainedBytes,
         long deaths) {
+    public boolean differsOnlyInTimeFrom(StoreSnapshot other) {
+        return flushedAddress == other.flushedAddress
+                && closedAddress == other.closedAddress
+                && pinned.equals(other.pinned)
+                && retainedBytes == other.retainedBytes
+                && deaths == other.deaths;
+    }
+
     public boolean isClosed(DataFile file) {
         return file.isSorted() || file.address() < closedAddress;
     }

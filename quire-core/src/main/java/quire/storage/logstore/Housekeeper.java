@@ -22,6 +22,11 @@ import quire.storage.runtime.TaskRunner;
  * own, so a checkpoint never waits for more than one.
  */
 final class Housekeeper {
+    /** After this long with nothing written, nothing dying and nothing to do, a round at every tick is a waste. */
+    private static final long IDLE_AFTER_MILLIS = 10_000;
+
+    private static final long IDLE_ROUND_MILLIS = 1_000;
+
     interface Job {
         /** Returns whether it did anything. */
         boolean step(StoreSnapshot snapshot) throws IOException;
@@ -39,6 +44,7 @@ final class Housekeeper {
     private final AtomicBoolean busy = new AtomicBoolean();
     private volatile StoreSnapshot latest;
     private StoreSnapshot current;
+    private volatile long activeAtMillis;
 
     /** @param jobs the work that may wait for space, or for a sound index */
     Housekeeper(
@@ -65,6 +71,12 @@ final class Housekeeper {
 
     /** For the engine thread. */
     void tick(StoreSnapshot snapshot) {
+        if (!snapshot.differsOnlyInTimeFrom(latest)) {
+            activeAtMillis = snapshot.nowMillis();
+        } else if (snapshot.nowMillis() - activeAtMillis >= IDLE_AFTER_MILLIS
+                && snapshot.nowMillis() - latest.nowMillis() < IDLE_ROUND_MILLIS) {
+            return;
+        }
         latest = snapshot;
         if (!busy.getAndSet(true)) {
             scheduleRound();
@@ -98,6 +110,9 @@ final class Housekeeper {
         boolean worked = reclaimer.step(snapshot);
         for (Job job : jobs) {
             worked |= attempt(() -> job.step(snapshot));
+        }
+        if (worked || reclaimer.isRewriting()) {
+            activeAtMillis = snapshot.nowMillis();
         }
         return worked;
     }

@@ -142,7 +142,7 @@ public final class Reclaimer {
         return !condemned.isEmpty();
     }
 
-    boolean isRewriting() {
+    public boolean isRewriting() {
         return rewrite != null;
     }
 
