@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -83,6 +85,33 @@ class QuotaTest {
                 () -> acme.call(new DescribeClusterRequestData(), DescribeClusterResponseData.class)
                                 .throttleTimeMs()
                         > 0);
+    }
+
+    @Test
+    void anEmptyPollTellsOnlyOfItsOwnTenantsDebtAndItsOwnSession() {
+        node.setQuotas("acme", Map.of(Quota.REQUESTS, 1L));
+        Topic loot = node.broker.createTopic("mallory.loot", 1);
+        var debtor = emptyPolls(acme, orders);
+        TestServer.await("a poll tells of throttling", () -> debtor.get().throttleTimeMs() > 0);
+
+        // Enough that one of them shares the debtor's event loop.
+        for (int i = 0; i < 4; i++) {
+            try (RawClient neighbour = node.connectAs("mallory")) {
+                assertThat(emptyPolls(neighbour, loot).get().throttleTimeMs()).isZero();
+            }
+        }
+    }
+
+    private static Supplier<FetchResponseData> emptyPolls(RawClient client, Topic topic) {
+        FetchRequestData request = Requests.fetch(topic, 0).setMaxWaitMs(0).setSessionEpoch(0);
+        int session = client.call(request, FetchResponseData.class).sessionId();
+        request.setSessionId(session).setTopics(List.of());
+        return () -> {
+            var response = client.call(request.setSessionEpoch(request.sessionEpoch() + 1), FetchResponseData.class);
+            assertThat(response.errorCode()).isZero();
+            assertThat(response.sessionId()).isEqualTo(session);
+            return response;
+        };
     }
 
     @Test

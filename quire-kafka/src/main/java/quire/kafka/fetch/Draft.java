@@ -22,8 +22,9 @@ final class Draft {
 
     private static final Comparator<Portion> AS_LISTED = Comparator.comparingInt(portion -> portion.cursor.listedAt);
 
+    final Harvest harvest;
+
     private final Session session;
-    private final Harvest harvest;
     private final boolean full;
     private final List<Portion> portions = new ArrayList<>(1);
     /** Those whose partition seems unknown, or whose offset seems out of range. */

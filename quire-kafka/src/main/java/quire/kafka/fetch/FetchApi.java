@@ -16,12 +16,14 @@ public final class FetchApi implements Broker.Listener {
     private final Directory directory;
     private final List<Loop> loops;
     private final List<Watches> watches;
+    private final List<EmptyReply> emptyReplies;
     private final CursorAllowance allowance;
 
     public FetchApi(Directory directory, List<Loop> loops, long sessionMemoryBytes) {
         this.directory = directory;
         this.loops = loops;
         watches = loops.stream().map(Watches::new).toList();
+        emptyReplies = loops.stream().map(_ -> new EmptyReply()).toList();
         allowance = new CursorAllowance(sessionMemoryBytes);
     }
 
@@ -31,7 +33,10 @@ public final class FetchApi implements Broker.Listener {
                 ApiKeys.FETCH,
                 MAX_FRAME_BYTES,
                 1,
-                (loop, caller) -> new Session(directory.seenBy(caller), watches.get(loops.indexOf(loop)), allowance));
+                (loop, caller) -> {
+int index = loops.indexOf(loop);
+return new Session(directory.seenBy(caller), watches.get(index), emptyReplies.get(index), allowance);
+});
     }
 
     public long parkedFetches() {

@@ -47,12 +47,15 @@ final class Poll implements Runnable {
     private final boolean keepCursors;
     private final int minBytes;
     private final int maxWaitMillis;
-    private final Harvest harvest;
-    private final Draft draft;
+    private final int maxBytes;
+    private final boolean full;
     private final Alarms.Alarm deadline = new Alarms.Alarm(this::expire);
 
     /** Nothing tells a cursor that the partition which it waits for won't come, and it may begin to wait at any time. */
     private Alarms.@Nullable Alarm earlyDeadline;
+
+    /** Most polls end with nothing to look at, and never need one. */
+    private @Nullable Draft draft;
 
     private @Nullable Runnable placeInLine;
     private State state = State.LOOKING;
@@ -78,8 +81,8 @@ final class Poll implements Runnable {
         minBytes = request.minBytes();
         maxWaitMillis = Math.min(request.maxWaitMs(), keepCursors ? MAX_WAIT_MILLIS : BACKOFF_MILLIS);
         due = maxWaitMillis <= 0 || (full && request.topics().isEmpty());
-        harvest = new Harvest(loop, exchange.replies(), request.maxBytes());
-        draft = new Draft(session, harvest, full);
+        maxBytes = request.maxBytes();
+        this.full = full;
     }
 
     void start() {
@@ -109,7 +112,9 @@ final class Poll implements Runnable {
     }
 
     void abandon() {
-        draft.discardRecords();
+        if (draft != null) {
+            draft.discardRecords();
+        }
         end();
         exchange.finishWithoutReply();
     }
@@ -123,6 +128,25 @@ final class Poll implements Runnable {
 
     private void look() {
         become(State.LOOKING);
+        if (draft != null || full || session.hasQueued()) {
+            lookAtCursors(draft());
+        } else if (due || minBytes <= 0) {
+            end();
+            session.emptyReply.send(exchange, sessionId);
+        } else {
+            park();
+        }
+    }
+
+    private Draft draft() {
+        if (draft == null) {
+            draft = new Draft(session, new Harvest(loop, exchange.replies(), maxBytes), full);
+        }
+        return draft;
+    }
+
+    private void lookAtCursors(Draft draft) {
+        Harvest harvest = draft.harvest;
         if (draft.waitingChecks() == null) {
             draft.examineQueuedCursors();
         }
@@ -138,15 +162,19 @@ final class Poll implements Runnable {
         } else if (due || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
             answer();
         } else {
-            if (!deadlineSet) {
-                setDeadline(maxWaitMillis);
-            }
             if (draft.hasEarlyCursors() && earlyDeadline == null) {
                 earlyDeadline = new Alarms.Alarm(this::expire);
                 loop.alarms().set(earlyDeadline, Directory.EARLY_MILLIS);
             }
-            become(State.PARKED);
+            park();
         }
+    }
+
+    private void park() {
+        if (!deadlineSet) {
+            setDeadline(maxWaitMillis);
+        }
+        become(State.PARKED);
     }
 
     /**
@@ -154,7 +182,7 @@ final class Poll implements Runnable {
      * don't wait, and take it with them.
      */
     private void acceptReads(List<Harvest.DiskRead> reads) {
-        if (harvest.accept(reads)) {
+        if (draft().harvest.accept(reads)) {
             setDeadline(Math.min(maxWaitMillis, FAILED_READ_MILLIS));
         }
     }
@@ -178,8 +206,8 @@ final class Poll implements Runnable {
     }
 
     private void tryAgain() {
-        if (harvest.isStarved()) {
-            harvest.startOver();
+        if (draft != null && draft.harvest.isStarved()) {
+            draft.harvest.startOver();
             draft.queueCursorsAgain();
         }
         look();
@@ -204,7 +232,7 @@ final class Poll implements Runnable {
     }
 
     private void answer() {
-        var response = draft.finish(exchange, sessionId);
+        var response = draft().finish(exchange, sessionId);
         end();
         exchange.reply(response);
     }
@@ -218,8 +246,10 @@ final class Poll implements Runnable {
         if (placeInLine != null) {
             exchange.replies().leaveLine(placeInLine);
         }
-        harvest.close();
-        draft.close();
+        if (draft != null) {
+            draft.harvest.close();
+            draft.close();
+        }
         session.pollEnded(keepCursors);
     }
 

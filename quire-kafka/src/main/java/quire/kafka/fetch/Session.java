@@ -32,6 +32,7 @@ final class Session implements Endpoint {
 
     final Directory directory;
     final Watches watches;
+    final EmptyReply emptyReply;
     private final CursorAllowance allowance;
     private final LeadershipAudit audit = new LeadershipAudit();
     private Map<PartitionRef, Cursor> cursors = new HashMap<>(2);
@@ -47,9 +48,10 @@ final class Session implements Endpoint {
 
     private @Nullable Poll poll;
 
-    Session(Directory directory, Watches watches, CursorAllowance allowance) {
+    Session(Directory directory, Watches watches, EmptyReply emptyReply, CursorAllowance allowance) {
         this.directory = directory;
         this.watches = watches;
+        this.emptyReply = emptyReply;
         this.allowance = allowance;
     }
 
@@ -225,6 +227,10 @@ final class Session implements Endpoint {
             cursor.queued = true;
             queue.add(cursor);
         }
+    }
+
+    boolean hasQueued() {
+        return !queue.isEmpty();
     }
 
     @Nullable

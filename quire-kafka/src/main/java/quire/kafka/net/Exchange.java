@@ -151,6 +151,11 @@ public final class Exchange {
         reply(response, version());
     }
 
+    /** For a response that is sent again and again, with a cache that is kept for it. */
+    public void reply(ApiMessage response, ObjectSerializationCache sizes) {
+        finish(encode(response, sizes, response.size(sizes, version())));
+    }
+
     void reply(ApiMessage response, short version) {
         var sizes = new ObjectSerializationCache();
         finish(encode(response, version, sizes, response.size(sizes, version)));
