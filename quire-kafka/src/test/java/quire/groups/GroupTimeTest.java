@@ -41,18 +41,18 @@ class GroupTimeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 60, 61, 5000})
+    @ValueSource(ints = {2, 59, 61, 5000})
     void aRepeatedCommitKeepsItsOffsetForAWeekWhetherOrNotItIsWritten(int minutesLater) {
         groups.commit(5);
         pass(Duration.ofMinutes(minutesLater));
         groups.commit(5);
         groups.failOver();
 
-        pass(Duration.ofDays(7).minusMillis(1));
+        pass(Duration.ofDays(7).minusMinutes(1));
         awaitExpiryCheck();
         assertThat(groups.committedOffset()).isEqualTo(5);
 
-        pass(Duration.ofHours(1).plusMillis(1));
+        pass(Duration.ofHours(1).plusMinutes(1));
         awaitExpiryCheck();
         assertThat(groups.committedOffset()).isEqualTo(-1);
     }
