@@ -97,10 +97,7 @@ final class Membership {
     /** The usual case, in which the rest of a review would change nothing: the agreed set is all the replicas, and all are fit. */
     private boolean isInOrder(Topology topology) {
         int replicas = feeds.size() + 1;
-        if (set.hasOpenProposal()
-                || set.awaited().size() != replicas
-                || !set.isAgreed(own.member)
-                || !isFit(own)) {
+        if (set.hasOpenProposal() || set.awaited().size() != replicas || !set.isAgreed(own.member) || !isFit(own)) {
             return false;
         }
         for (FollowerFeed feed : feeds.values()) {

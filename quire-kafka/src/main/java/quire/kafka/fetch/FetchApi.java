@@ -29,14 +29,10 @@ public final class FetchApi implements Broker.Listener {
 
     /** A connection's fetches share a session, so they take turns. */
     public Route route() {
-        return Route.of(
-                ApiKeys.FETCH,
-                MAX_FRAME_BYTES,
-                1,
-                (loop, caller) -> {
-int index = loops.indexOf(loop);
-return new Session(directory.seenBy(caller), watches.get(index), emptyReplies.get(index), allowance);
-});
+        return Route.of(ApiKeys.FETCH, MAX_FRAME_BYTES, 1, (loop, caller) -> {
+            int index = loops.indexOf(loop);
+            return new Session(directory.seenBy(caller), watches.get(index), emptyReplies.get(index), allowance);
+        });
     }
 
     public long parkedFetches() {

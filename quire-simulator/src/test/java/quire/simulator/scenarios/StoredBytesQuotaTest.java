@@ -80,6 +80,8 @@ class StoredBytesQuotaTest {
     void anOldCountRefusesNobodyForGood() {
         limitTo(33_000);
         assertThat(secondWriteTo(first)).isEqualTo(Outcome.OVER_QUOTA);
+        // The refusal starts another count, which must not see the trim.
+        cluster.runFor(ofSeconds(1).dividedBy(2));
         SimulatedPartition elsewhere = partitions.stream()
                 .filter(partition -> !partition.replicas().contains(first.leader()))
                 .findFirst()
