@@ -53,8 +53,7 @@ public final class Controller implements Quorum.Listener {
     private final ArrayDeque<byte[]> history = new ArrayDeque<>();
 
     private long historyBytes;
-    private CatalogImage image = CatalogImage.EMPTY;
-    private long imageRevision;
+    private CatalogImage.Maker images = new CatalogImage.Maker(state.catalog());
     private @Nullable ActiveController active;
     private @Nullable Member predecessor;
     private long ticksSincePredecessor;
@@ -81,7 +80,7 @@ public final class Controller implements Quorum.Listener {
             return;
         }
         if (message instanceof FirstPull(var digests)) {
-            network.send(from.node(), new Outset(state.outline(), image().beyond(digests)));
+            network.send(from.node(), new Outset(state.outline(), images.image().beyond(digests)));
             return;
         }
         if (message instanceof Hello hello) {
@@ -136,14 +135,6 @@ public final class Controller implements Quorum.Listener {
         }
     }
 
-    private CatalogImage image() {
-        if (imageRevision != state.catalog().revision()) {
-            imageRevision = state.catalog().revision();
-            image = CatalogImage.of(state.catalog());
-        }
-        return image;
-    }
-
     private void sendBacklog(int node, long version) {
         long missing = state.version() - version;
         if (missing > history.size()) {
@@ -184,8 +175,7 @@ public final class Controller implements Quorum.Listener {
         notLeading();
         state = new ClusterState();
         state.advanceTo(snapshot, ClusterState.Observer.NONE);
-        image = CatalogImage.EMPTY;
-        imageRevision = 0;
+        images = new CatalogImage.Maker(state.catalog());
         history.clear();
         historyBytes = 0;
     }

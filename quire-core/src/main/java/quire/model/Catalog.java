@@ -42,6 +42,7 @@ public final class Catalog {
     private volatile int partitionCount;
     private volatile long firstProducerIdAfterRebirths;
     private long revision;
+    private long routeChanges;
     private long deletions;
 
     public Tenants tenants() {
@@ -161,6 +162,10 @@ public final class Catalog {
 
     /** For the writing thread only. Rises whenever a row changes in this copy, and means nothing to other copies. */
     public long revision() {
+        return revisionWithoutRoutes() + routeChanges;
+    }
+
+    long revisionWithoutRoutes() {
         return revision + tenants.version();
     }
 
@@ -221,7 +226,7 @@ public final class Catalog {
         for (long id : ids) {
             countRoute(id, 1);
         }
-        revision += ids.length;
+        routeChanges += ids.length;
     }
 
     private void countRoute(long partitionId, int sign) {

@@ -4,11 +4,11 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A catalog's topics, tenants and routes, encoded on a fixed number of shelves, so that whoever has an earlier image needs only the shelves
@@ -19,14 +19,13 @@ public final class CatalogImage {
     private static final int TOPIC_SHELVES = 256;
 
     /** Routes change far more often than topics and tenants, and would spoil all of those if they shared shelves. */
-    private static final int ROUTE_SHELVES = 256;
+    private static final int SHELVES = TOPIC_SHELVES + Routes.SHELVES;
 
-    private static final int SHELVES = TOPIC_SHELVES + ROUTE_SHELVES;
     private static final int DIGEST_BYTES = 16;
     /** Stands for a shelf that the receiver has. A real one holds at least its counts. */
     private static final byte[] SAME = new byte[0];
 
-    public static final CatalogImage EMPTY = of(List.of(), List.of(), List.of());
+    public static final CatalogImage EMPTY = of(new Catalog());
 
     private final List<byte[]> shelves;
     private final List<byte[]> digests;
@@ -81,31 +80,60 @@ public final class CatalogImage {
 
     /** Any thread may call it. Rows that change meanwhile spoil their shelves at worst. */
     public static CatalogImage of(Catalog catalog) {
-        return of(catalog.topics(), catalog.tenants().rows(), catalog.routes().all());
+        return new Maker(catalog).image();
     }
 
-    private static CatalogImage of(Collection<Topic> topics, Collection<Tenant> tenants, List<Route> routes) {
-        List<Rows> shelves =
-                IntStream.range(0, SHELVES).mapToObj(_ -> Rows.toFill()).toList();
-        topics.stream()
-                .sorted(Comparator.comparingLong(Topic::number))
-                .forEach(topic -> shelves.get((int) (topic.number() % TOPIC_SHELVES))
-                        .topics()
-                        .add(topic));
-        tenants.stream()
-                .sorted(Comparator.comparing(Tenant::name))
-                .forEach(tenant -> shelves.get(Math.floorMod(tenant.name().hashCode(), TOPIC_SHELVES))
-                        .tenants()
-                        .add(tenant));
-        routes.stream()
-                .sorted(Comparator.comparingLong(Route::partitionId))
-                .forEach(route -> shelves.get(
-                                TOPIC_SHELVES + (int) (Topic.numberOf(route.partitionId()) % ROUTE_SHELVES))
-                        .routes()
-                        .add(route));
-        return ofShelves(shelves.stream()
-                .map(shelf -> new ByteWriter().struct(shelf, Rows::write).toArray())
-                .toList());
+    /**
+     * Makes one catalog's images, encoding again only what has changed since the last. Tenants' traffic changes routes all the
+     * time, and a controller does nothing else while it makes an image for a node that is starting.
+     */
+    public static final class Maker {
+        private final Catalog catalog;
+        private final byte[][] shelves = new byte[SHELVES][];
+        private final byte[][] digests = new byte[SHELVES][];
+        private long shelvedRevision = -1;
+        private @Nullable Routes shelvedRoutes;
+
+        public Maker(Catalog catalog) {
+            this.catalog = catalog;
+        }
+
+        /** Any but the first call is for the catalog's writing thread only. */
+        public CatalogImage image() {
+            if (shelvedRevision != catalog.revisionWithoutRoutes()) {
+                shelvedRevision = catalog.revisionWithoutRoutes();
+                shelveTopicsAndTenants();
+            }
+            Routes routes = catalog.routes();
+            for (int shelf = 0; shelf < Routes.SHELVES; shelf++) {
+                if (shelvedRoutes == null || !routes.sharesShelf(shelf, shelvedRoutes)) {
+                    put(TOPIC_SHELVES + shelf, new Rows(List.of(), List.of(), routes.onShelf(shelf)));
+                }
+            }
+            shelvedRoutes = routes;
+            return new CatalogImage(List.of(shelves), List.of(digests));
+        }
+
+        private void shelveTopicsAndTenants() {
+            List<Rows> rows =
+                    IntStream.range(0, TOPIC_SHELVES).mapToObj(_ -> Rows.toFill()).toList();
+            catalog.topics().stream()
+                    .sorted(Comparator.comparingLong(Topic::number))
+                    .forEach(topic -> rows.get((int) (topic.number() % TOPIC_SHELVES))
+                            .topics()
+                            .add(topic));
+            catalog.tenants().rows().stream()
+                    .sorted(Comparator.comparing(Tenant::name))
+                    .forEach(tenant -> rows.get(Math.floorMod(tenant.name().hashCode(), TOPIC_SHELVES))
+                            .tenants()
+                            .add(tenant));
+            IntStream.range(0, TOPIC_SHELVES).forEach(shelf -> put(shelf, rows.get(shelf)));
+        }
+
+        private void put(int shelf, Rows rows) {
+            shelves[shelf] = new ByteWriter().struct(rows, Rows::write).toArray();
+            digests[shelf] = digest(List.of(shelves[shelf]));
+        }
     }
 
     public byte[] encode() {

@@ -16,7 +16,14 @@ import org.jspecify.annotations.Nullable;
  * {@link Topology}. They are hashed to many small buckets, and a change copies only its own.
  */
 public final class Routes {
-    private static final int BUCKETS = 4096;
+    /** As a {@link CatalogImage} has them. */
+    static final int SHELVES = 256;
+
+    private static final int BUCKETS_PER_SHELF = 16;
+    private static final int BUCKETS = SHELVES * BUCKETS_PER_SHELF;
+
+    /** A small topic's partitions tend to move together, so eight neighbours share a bucket. */
+    private static final int NEIGHBOUR_BITS = 3;
 
     public static final Routes NONE = of(List.of());
 
@@ -71,7 +78,7 @@ public final class Routes {
     }
 
     private static int bucketOf(long partitionId) {
-        return (int) HashCommon.mix(partitionId) & (BUCKETS - 1);
+        return (int) HashCommon.mix(partitionId >>> NEIGHBOUR_BITS) & (BUCKETS - 1);
     }
 
     /** Null if the partition has never moved, or is gone. */
@@ -101,6 +108,22 @@ public final class Routes {
             Collections.addAll(all, buckets[i].routes);
         }
         return all;
+    }
+
+    /** In an order that depends on nothing but the routes. */
+    List<Route> onShelf(int shelf) {
+        List<Route> shelved = new ArrayList<>();
+        bucketsOf(shelf).forEach(bucket -> Collections.addAll(shelved, bucket.routes));
+        return shelved;
+    }
+
+    /** May be false though their routes are equal, unless one was made from the other. */
+    boolean sharesShelf(int shelf, Routes other) {
+        return bucketsOf(shelf).equals(other.bucketsOf(shelf));
+    }
+
+    private List<Bucket> bucketsOf(int shelf) {
+        return Arrays.asList(buckets).subList(shelf * BUCKETS_PER_SHELF, (shelf + 1) * BUCKETS_PER_SHELF);
     }
 
     List<Route> notIn(Routes other) {

@@ -77,6 +77,25 @@ class RoutesTest {
         assertThat(countsIn(restarted, 0, 7)).containsExactly(8000, 2);
     }
 
+    @Test
+    void theImageAfterAMoveHasOnlyOneShelfEncodedAgainAndIsWhatAnyOtherCopyWouldMake() {
+        var images = new CatalogImage.Maker(state.catalog());
+        List<byte[]> before = images.image().digests();
+        moveAll(small, 1, 7);
+
+        CatalogImage after = images.image();
+
+        assertThat(IntStream.range(0, before.size())
+                        .filter(shelf -> before.get(shelf) != after.digests().get(shelf)))
+                .hasSize(1);
+        ClusterState other = new ClusterState();
+        other.advanceTo(state.snapshot(), ClusterState.Observer.NONE);
+        assertThat(after.encode()).isEqualTo(CatalogImage.of(other.catalog()).encode());
+
+        commit(List.of(new Change.RemoveTopic(small.number())));
+        assertThat(images.image().encode()).isEqualTo(CatalogImage.of(state.catalog()).encode());
+    }
+
     private static List<Integer> countsIn(ClusterState copy, int... journals) {
         return IntStream.of(journals).mapToObj(copy.catalog()::partitionsIn).toList();
     }
