@@ -115,8 +115,9 @@ public final class CatalogImage {
         }
 
         private void shelveTopicsAndTenants() {
-            List<Rows> rows =
-                    IntStream.range(0, TOPIC_SHELVES).mapToObj(_ -> Rows.toFill()).toList();
+            List<Rows> rows = IntStream.range(0, TOPIC_SHELVES)
+                    .mapToObj(_ -> Rows.toFill())
+                    .toList();
             catalog.topics().stream()
                     .sorted(Comparator.comparingLong(Topic::number))
                     .forEach(topic -> rows.get((int) (topic.number() % TOPIC_SHELVES))

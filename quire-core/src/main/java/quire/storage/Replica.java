@@ -62,6 +62,8 @@ public interface Replica extends JournalLog {
     /**
      * The first batch that ends after {@code offset}, has a journal time of at least {@code timeMillis}, and ends after
      * {@code bytesBefore} bytes of the partition. All three only ever rise along a partition. Blocks.
+     *
+     * @throws IOException also once this replica has been dropped. Finding no batch would have all of them trimmed.
      */
     @Nullable
     BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException;

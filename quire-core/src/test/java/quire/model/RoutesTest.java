@@ -93,7 +93,8 @@ class RoutesTest {
         assertThat(after.encode()).isEqualTo(CatalogImage.of(other.catalog()).encode());
 
         commit(List.of(new Change.RemoveTopic(small.number())));
-        assertThat(images.image().encode()).isEqualTo(CatalogImage.of(state.catalog()).encode());
+        assertThat(images.image().encode())
+                .isEqualTo(CatalogImage.of(state.catalog()).encode());
     }
 
     private static List<Integer> countsIn(ClusterState copy, int... journals) {

@@ -127,7 +127,11 @@ public final class PartitionReader {
 
     @Nullable
     BatchInfo firstBatchAfter(long partitionId, long offset, long timeMillis, long bytesBefore) throws IOException {
-        return firstBatch(partitionId, offset, timeMillis, bytesBefore, IndexQuery.ANY);
+        BatchInfo first = firstBatch(partitionId, offset, timeMillis, bytesBefore, IndexQuery.ANY);
+        if (replica.isDropped()) {
+            throw new IOException("This node no longer has journal " + replica.journal() + ".");
+        }
+        return first;
     }
 
     @Nullable

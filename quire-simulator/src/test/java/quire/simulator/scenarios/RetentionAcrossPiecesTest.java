@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Outcome;
+import quire.model.NodeInfo;
 import quire.model.Quota;
 import quire.model.TenantCommand;
 import quire.model.Topic;
@@ -70,6 +71,21 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         assertThat(start()).isEqualTo(14);
         assertThat(largestEntry).hasValueLessThan(1000);
         assertThat(questions).hasValue(1);
+    }
+
+    @Test
+    void aReplicaThatIsGivenUpWhileItsSearchWaitsDoesNotSayThatTheWholePieceGoes() {
+        spreadThirtyMessages();
+        SimulatedNode asked = cluster.node(row(first).leader());
+        asked.slowDisk(ofSeconds(20));
+        orders.trimVia(orders.leader(), 4);
+        cluster.runUntil(() -> asked.waitingMaintenanceTasks() > 0, ofSeconds(1));
+
+        asked.setDuty(NodeInfo.Duty.DECOMMISSION);
+        cluster.runUntil(() -> !row(first).replicas().contains(asked.id()), ofSeconds(15));
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(start()).isLessThanOrEqualTo(4);
     }
 
     @Test
