@@ -34,3 +34,28 @@ nodes takes longer than a flush does. We had assumed that a power cut would do.
 `POWER_CUT_ALL_MID_FLUSH` first makes all flushes hang for half a second, in which a sound broker acknowledges nothing.
 Two such cuts showed the planted bug as 2,550 sightings of an offset with two messages; the real broker passed three.
 Power cuts on separate machines are likely to have the same blind spot unless their disks are slowed first.
+
+## Faults in the middle of a move
+A move takes some tens of milliseconds, so a fault at a random moment seldom meets a chosen step, and the product has no hooks for tests.
+But a commit waits for every in-sync replica. So the test pauses a node that follows only the source, which holds back the seal, or one that follows
+only the target, which holds back the handoff's entry. To hold the request it pauses the source's leader. It then strikes, and wakes that node well
+before it would be missed. This needs no equipment. Slowing all flushes was the alternative, and wasn't tried: it stretches the steps, but doesn't say which one is under way.
+
+A hit is counted only if the request was still unconfirmed after the fault. For the route and the seal, the cluster must also just have shown the new route
+with nobody serving it. The seal itself can't be seen from outside, so that step means that the route was seen and 60 ms passed with nothing to stop the seal.
+
+One campaign went through all 84 combinations of kind, victim and step. Of the 63 faults that were aimed before the handoff, 61 hit. It made 2,954 moves, 842 of
+them of one partition, reached the cap of 64 pieces, and read old pieces 21,273 times. No answer was wrong. The 41 other kinds, in three more campaigns with 4,067 moves, broke no promise.
+
+**Planted bugs.** Three were put into one build, and six faults were aimed at its moves. A handoff without producers showed as 16 sightings of duplicates, in the
+partition that was struck. Batches without the route's shift showed as fallen epochs, and as consumers that were told of truncation. The third, an unreachable piece
+that reads as empty, was not seen: those faults leave a replica of every piece within reach, and to a client an empty answer is only a delay.
+
+**Stalls that failed.** That long campaign did break `WRITES_RESUME`, and so did five of `FaultTest`'s. The five had started together, beside the first and much other work,
+and the machine's load average passed 180 on 32 cores. All the overdue writes of the six clusters were sent in the same 80 seconds, in five of them beginning before any fault, and even a
+single raw write took 0.3 to 1.8 s. With commits that slow, a producer's five requests in flight, of one 8 KB batch a partition, carry less than the hot writer offers, so its backlog grew in the
+client to over 10 s. The rates that it reached match that bound. To check this, the five campaigns and the first seven faults of the long one were run again unchanged but for ten more
+quiet partitions, on a newer build and with the machine less busy. They passed, one of them on two cores. No limit was changed, so the test still fails on a starved machine. Moves add about a fifth to a campaign's CPU time.
+
+**What is thin.** A partition goes home after a quiet minute under one leader, which frequent faults seldom allow, so only two of the campaigns above saw that happen.
+`retention.bytes`, quotas and accepted loss across pieces are left to the simulator.
