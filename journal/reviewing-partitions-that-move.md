@@ -30,6 +30,9 @@ first group instead would have made one node's absence an outage.
 **New partitions were born in journals that took no writes.** Having a leader was the only test, and a leader keeps its title when both
 followers die. Now that a topic is born in one journal, that stalled all of it while other journals worked.
 
+**Many reads of an old piece could spend one credit.** A consumer that is behind earns reads that needn't wait for the pace which spares
+producers. In the open piece a credit pays for one read at a time, but in an old piece every connection at that offset used it. Both now claim it alike.
+
 **A node's start made the controller encode the whole catalog.** The image that a starting node pulls from was kept until the catalog
 changed, and now any tenant's traffic changes it. The controller does nothing else meanwhile. It now encodes only the shelves that have changed.
 These are milliseconds on a busy machine, with four fifths of the partitions having moved at some time, as after growth.
@@ -71,7 +74,6 @@ These rest on reading, except where a test is named.
   of 500 searches wait for each pair of journals.
 - Reading ahead, and the search for a repeated batch's original, move bytes between nodes that the tenant's read quota never sees.
   They count against its 8 MiB in flight, and take its turns at the disk.
-- Several connections that read an old piece at one offset can spend the same catch-up credit, and so pass the pace that spares producers.
 - The wait to go home doubles for each visit to a hot journal that the list of pieces shows. A visit in which nothing was written is dropped from the list.
 - A follower's delay is measured in hot journals too. A tenant that fills the link to one follower might make that node look slow for long
   enough to lose its quiet journals' leadership. We did not try to bring that about.

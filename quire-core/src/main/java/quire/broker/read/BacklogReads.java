@@ -43,10 +43,6 @@ public final class BacklogReads implements ReadScheduler {
             this.read = read;
         }
 
-        Position position() {
-            return new Position(consumer.partitionId, consumer.offset);
-        }
-
         void run(boolean isOnCredit) {
             complete(result, () -> {
                 List<CommittedBatch> batches = read.run();
@@ -124,8 +120,17 @@ public final class BacklogReads implements ReadScheduler {
         return credits.hasEarned(consumer.partitionId, consumer.offset, consumer.bytesEver.getAsLong());
     }
 
+    /** If it succeeds, the credit pays for no other read until it is released. */
+    synchronized boolean claimCredit(Consumer consumer) {
+        return hasEarned(consumer) && creditsInUse.add(new Position(consumer.partitionId, consumer.offset));
+    }
+
+    synchronized void releaseCredit(Consumer consumer) {
+        creditsInUse.remove(new Position(consumer.partitionId, consumer.offset));
+    }
+
     private boolean tryOnCredit(Fetch fetch) {
-        boolean granted = hasEarned(fetch.consumer) && creditsInUse.add(fetch.position());
+        boolean granted = claimCredit(fetch.consumer);
         if (granted) {
             earned.add(fetch.tenant, () -> spendCredit(fetch), fetch.cost);
         }
@@ -208,9 +213,7 @@ public final class BacklogReads implements ReadScheduler {
 
     private void spendCredit(Fetch fetch) {
         fetch.run(true);
-        synchronized (this) {
-            creditsInUse.remove(fetch.position());
-        }
+        releaseCredit(fetch.consumer);
     }
 
     private void runOnCredit(Runnable read) {

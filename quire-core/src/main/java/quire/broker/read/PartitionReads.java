@@ -54,12 +54,15 @@ public final class PartitionReads {
     CompletableFuture<List<CommittedBatch>> read(String tenant, long pieceId, long offset, int maxBytes) {
         BacklogReads.Consumer consumer = consumerAt(pieceId, offset);
         if (earlierPieceAt(pieceId, offset) instanceof SealedPiece row) {
-            boolean isUrgent = backlogReads.hasEarned(consumer);
+            boolean isUrgent = backlogReads.claimCredit(consumer);
             var read = history.read(tenant, pieceId, row, offset, maxBytes, isUrgent);
             var noted = read.thenApply(batches -> {
                 backlogReads.noteProgress(consumer, batches, isUrgent);
                 return batches;
             });
+            if (isUrgent) {
+                noted.whenComplete((_, _) -> backlogReads.releaseCredit(consumer));
+            }
             var result = unlessTrimmed(noted, pieceId, offset, () -> completedFuture(List.of()));
             result.whenComplete((_, _) -> read.cancel(false));
             return unlessDropped(pieceId, () -> result);

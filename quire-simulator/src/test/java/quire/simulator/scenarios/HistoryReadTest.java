@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import quire.broker.LedJournal;
 import quire.model.AdminCommand;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
@@ -142,6 +143,28 @@ class HistoryReadTest extends RemotePieceStory {
         assertThat(answerAbout(new PieceRef(first, loss + 1, id, 0, 10))).isInstanceOf(PieceRefusal.class);
         assertThat(answerAbout(new PieceRef(first, loss, id, 127, 10))).isInstanceOf(PieceRefusal.class);
         assertThat(answerAbout(new PieceRef(first, loss, id, 0, 11))).isInstanceOf(PieceRefusal.class);
+    }
+
+    @Test
+    void readsAtOneOffsetCannotAllSpendTheSameCredit() {
+        leaveBehind(3);
+        LedJournal led = led();
+        long pieceId = orders.route().pieceId();
+        for (int round = 0; round < 20 && !led.isReadUrgent(pieceId, 0); round++) {
+            orders.fill(100);
+        }
+        List<Boolean> urgent = new ArrayList<>();
+        cluster.network().hold(sent -> {
+            if (sent.message() instanceof HistoryMessage.ReadPiece read) {
+                urgent.add(read.isUrgent());
+            }
+            return false;
+        });
+
+        List.of(orders.readVia(orders.leader(), 0, 1), orders.readVia(orders.leader(), 0, 1))
+                .forEach(cluster::await);
+
+        assertThat(urgent).containsExactly(true, false);
     }
 
     @Test
