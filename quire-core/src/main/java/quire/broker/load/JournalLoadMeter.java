@@ -115,6 +115,9 @@ public final class JournalLoadMeter {
     }
 
     private Load summarise(List<Watched> open) {
+        if (open.isEmpty()) {
+            return new Load(journal, (long) unwatchedCost, pieces.retainedBytes(), List.of(), cooled());
+        }
         if (isHot) {
             open.stream()
                     .filter(one -> one.rate().average() >= WriteRate.QUIET)

@@ -88,10 +88,18 @@ public final class Retention {
     }
 
     private void act(ControlLog log, long now) {
+        List<Partition> due = schedule.takeDue(now);
+        if (!due.isEmpty() || !replica.earlyTrims().isEmpty()) {
+            actOn(due, log, now);
+        }
+        producerExpiry.expire(log, now);
+    }
+
+    private void actOn(List<Partition> due, ControlLog log, long now) {
         List<TrimPoint> points = new ArrayList<>();
         List<Long> deleted = new ArrayList<>();
         var earlier = new HistoryTrimBatch(journal);
-        for (Partition partition : schedule.takeDue(now)) {
+        for (Partition partition : due) {
             if (!(catalog.topicOfPartition(partition.id()) instanceof Topic topic)) {
                 deleted.add(partition.id());
                 continue;
@@ -115,7 +123,6 @@ public final class Retention {
         } else {
             commitEarlyTrims(log);
         }
-        producerExpiry.expire(log, now);
     }
 
     /** Only after accepted loss: the entries that trimmed these are gone, but so are the batches. */

@@ -110,11 +110,13 @@ public final class StoredReplicas {
         long retainedBytes = 0;
         long deaths = deathsOfDropped;
         for (StoredReplica replica : replicas.values()) {
-            Set<DataFile> segments = segmentsWithUncommitted(replica.tail(), closedAddress);
-            if (segments.stream().anyMatch(DataFile::isDamaged)) {
-                replica.rewriteUncommitted();
+            if (replica.tail().committedEnd() < replica.tail().end()) {
+                Set<DataFile> segments = segmentsWithUncommitted(replica.tail(), closedAddress);
+                if (segments.stream().anyMatch(DataFile::isDamaged)) {
+                    replica.rewriteUncommitted();
+                }
+                pinned.addAll(segments);
             }
-            pinned.addAll(segments);
             retainedBytes += replica.tail().contents().retainedBytes();
             deaths += replica.tail().contents().deaths();
         }

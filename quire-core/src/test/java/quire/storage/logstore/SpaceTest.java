@@ -33,6 +33,27 @@ class SpaceTest {
     }
 
     @Test
+    void anIdleStoreWritesNothingAndLooksForWorkOnlyOnceASecondButSeesItsDiskFill() {
+        fill(1000);
+        RunningStore running = workload.running();
+        running.runFor(30_000);
+        long changes = workload.disk().changes();
+
+        int busyTicks = 0;
+        for (int tick = 0; tick < 100; tick++) {
+            running.tick();
+            busyTicks += running.step() ? 1 : 0;
+            running.drain();
+        }
+        assertThat(busyTicks).isEqualTo(10);
+        assertThat(workload.disk().changes()).isEqualTo(changes);
+
+        workload.disk().setCapacity(workload.disk().usedBytes());
+        running.runFor(1_000);
+        assertThat(workload.store().space()).isEqualTo(Space.FULL);
+    }
+
+    @Test
     void aDroppedReplicaFreesItsDataAndItsIndex() {
         fill(1000);
         workload.settle();
