@@ -71,6 +71,7 @@ class BenchTest {
                 "--topic=sides",
                 "--touch-all",
                 "--groups=20",
+                "--idle-groups=10",
                 "--commit-interval=1s",
                 "--producer-churn=20",
                 "--monitor=1s",
@@ -82,9 +83,13 @@ class BenchTest {
 
         assertThat(report.clean()).as(report.summary()).isTrue();
         assertThat(report.sideLoads())
-                .hasSize(5)
+                .hasSize(6)
                 .allSatisfy((name, side) ->
                         assertThat(side.waitMs().count()).as(name).isPositive());
+        // Five of each protocol.
+        assertThat(report.sideLoads().get("idleGroups").counts())
+                .hasEntrySatisfying("joins", joins -> assertThat(joins).isGreaterThanOrEqualTo(10))
+                .hasEntrySatisfying("polls", polls -> assertThat(polls).isPositive());
     }
 
     /** Runs a small workload, and {@code event} after its first second. */
