@@ -11,10 +11,7 @@ import java.util.concurrent.TimeUnit;
  * so setting or cancelling one moves a few pointers. For the loop's thread only.
  */
 public final class Alarms {
-    /** An alarm may be late by one part in this many of its delay, so that a loop with only idle consumers wakes seldom. */
-    private static final int DELAY_PER_TICK = 12;
-
-    private static final int MAX_TICK_MILLIS = 32;
+    private static final int TICK_MILLIS = 8;
     private static final int EXACT_BELOW_MILLIS = 100;
 
     private final EventLoop eventLoop;
@@ -47,9 +44,7 @@ public final class Alarms {
     /** Never rings early. Replaces the alarm's earlier time, if it had one. */
     public void set(Alarm alarm, long delayMillis) {
         long now = Math.floorDiv(System.nanoTime(), 1_000_000);
-        long tick = delayMillis < EXACT_BELOW_MILLIS
-                ? 1
-                : Math.min(Long.highestOneBit(delayMillis / DELAY_PER_TICK), MAX_TICK_MILLIS);
+        int tick = delayMillis < EXACT_BELOW_MILLIS ? 1 : TICK_MILLIS;
         long due = Math.ceilDiv(now + 1 + delayMillis, tick) * tick;
         Alarm head = ringsByDueMillis.get(due);
         if (head == null) {
