@@ -85,6 +85,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-window-that-sizes-itself](a-window-that-sizes-itself.md): how much one tenant may have uncommitted
 - [pacing-bulk-bytes](pacing-bulk-bytes.md): keeping hot journals out of the queue on a full link
 - [backlogs-and-the-event-loop](backlogs-and-the-event-loop.md): why a replay delayed its neighbours
+- [idle-tenants](idle-tenants.md): commits that change nothing, empty polls, and the tick of an idle journal
 - [giving-memory-back](giving-memory-back.md): shrinking the heap of an idle node
 
 ## Restarts

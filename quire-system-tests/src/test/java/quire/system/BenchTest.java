@@ -2,6 +2,7 @@ package quire.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -87,7 +88,7 @@ class BenchTest {
                 .allSatisfy((name, side) ->
                         assertThat(side.waitMs().count()).as(name).isPositive());
         // Five of each protocol.
-        assertThat(report.sideLoads().get("idleGroups").counts())
+        assertThat(Objects.requireNonNull(report.sideLoads().get("idleGroups")).counts())
                 .hasEntrySatisfying("joins", joins -> assertThat(joins).isGreaterThanOrEqualTo(10))
                 .hasEntrySatisfying("polls", polls -> assertThat(polls).isPositive());
     }

@@ -87,8 +87,7 @@ final class IdleGroups extends SideLoad {
             try (var caller = new Caller(loop, identity, shared.workload.requestTimeout)) {
                 MetadataResponseTopic described = startPolls();
                 while (running()) {
-                    InetSocketAddress coordinator = shared.cluster.coordinatorOf(groupId);
-                    var member = new LoneMember(caller, coordinator, groupId, described, isClassic);
+                    var member = new LoneMember(IdleGroups.this, caller, groupId, described, isClassic);
                     boolean stayed = member.join() && stay(member);
                     member.leave();
                     if (!stayed) {

@@ -4,11 +4,14 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData.TopicPartitions;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
@@ -26,39 +29,38 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 import quire.bench.wire.Caller;
 
-/** A group's only member, in either protocol, with the Java consumer's defaults. Each call is false if it was refused. */
+/** A group's only member, in either protocol, with the Java consumer's defaults. Each call is false if it was refused for good. */
 final class LoneMember {
     private static final int SESSION_MILLIS = 45_000;
     private static final int REBALANCE_MILLIS = 300_000;
     private static final int CLASSIC_HEARTBEAT_MILLIS = 3_000;
     private static final String ASSIGNOR = "range";
 
+    private final SideLoad load;
     private final Caller caller;
-    private final InetSocketAddress coordinator;
     private final String groupId;
     private final MetadataResponseTopic topic;
     private final List<Integer> partitions;
     private final boolean isClassic;
+    private @Nullable InetSocketAddress coordinator;
     private String memberId;
     private int epoch;
     private int heartbeatMillis = CLASSIC_HEARTBEAT_MILLIS;
 
-    LoneMember(
-            Caller caller,
-            InetSocketAddress coordinator,
-            String groupId,
-            MetadataResponseTopic topic,
-            boolean isClassic) {
+    LoneMember(SideLoad load, Caller caller, String groupId, MetadataResponseTopic topic, boolean isClassic) {
+        this.load = load;
         this.caller = caller;
-        this.coordinator = coordinator;
         this.groupId = groupId;
         this.topic = topic;
         this.isClassic = isClassic;
@@ -93,12 +95,10 @@ final class LoneMember {
         var subscription = ConsumerProtocol.serializeSubscription(new Subscription(List.of(topic.name())));
         request.protocols()
                 .add(new JoinGroupRequestProtocol().setName(ASSIGNOR).setMetadata(Utils.toArray(subscription)));
-        Optional<JoinGroupResponseData> answer = caller.call(coordinator, request, new JoinGroupResponseData());
-        answer.ifPresent(joined -> {
-            memberId = joined.memberId();
-            epoch = joined.generationId();
-        });
-        return answer.map(joined -> Errors.forCode(joined.errorCode())).orElse(Errors.NETWORK_EXCEPTION);
+        var joined = call(request, JoinGroupResponseData::new, JoinGroupResponseData::errorCode);
+        memberId = joined.memberId();
+        epoch = joined.generationId();
+        return Errors.forCode(joined.errorCode());
     }
 
     private boolean sync() {
@@ -113,9 +113,7 @@ final class LoneMember {
                 .setProtocolName(ASSIGNOR)
                 .setAssignments(List.of(
                         new SyncGroupRequestAssignment().setMemberId(memberId).setAssignment(Utils.toArray(all))));
-        return caller.call(coordinator, request, new SyncGroupResponseData())
-                .filter(answer -> answer.errorCode() == Errors.NONE.code())
-                .isPresent();
+        return succeeds(request, SyncGroupResponseData::new, SyncGroupResponseData::errorCode);
     }
 
     boolean heartbeat() {
@@ -126,9 +124,7 @@ final class LoneMember {
                 .setGroupId(groupId)
                 .setMemberId(memberId)
                 .setGenerationId(epoch);
-        return caller.call(coordinator, request, new HeartbeatResponseData())
-                .filter(answer -> answer.errorCode() == Errors.NONE.code())
-                .isPresent();
+        return succeeds(request, HeartbeatResponseData::new, HeartbeatResponseData::errorCode);
     }
 
     private ConsumerGroupHeartbeatRequestData consumerHeartbeat() {
@@ -140,9 +136,9 @@ final class LoneMember {
 
     /** It takes up any assignment at once, and says so. */
     private boolean send(ConsumerGroupHeartbeatRequestData request) {
-        var answer = caller.call(coordinator, request, new ConsumerGroupHeartbeatResponseData())
-                .orElse(null);
-        if (answer == null || answer.errorCode() != Errors.NONE.code()) {
+        var answer =
+                call(request, ConsumerGroupHeartbeatResponseData::new, ConsumerGroupHeartbeatResponseData::errorCode);
+        if (answer.errorCode() != Errors.NONE.code()) {
             return false;
         }
         epoch = answer.memberEpoch();
@@ -167,10 +163,14 @@ final class LoneMember {
                 .setGenerationIdOrMemberEpoch(epoch)
                 .setTopics(List.of(
                         new OffsetCommitRequestTopic().setName(topic.name()).setPartitions(offsets)));
-        return caller.call(coordinator, request, new OffsetCommitResponseData())
-                .filter(answer -> answer.topics().getFirst().partitions().stream()
-                        .allMatch(partition -> partition.errorCode() == Errors.NONE.code()))
-                .isPresent();
+        return succeeds(
+                request,
+                OffsetCommitResponseData::new,
+                answer -> answer.topics().getFirst().partitions().stream()
+                        .mapToInt(OffsetCommitResponsePartition::errorCode)
+                        .filter(code -> code != 0)
+                        .findFirst()
+                        .orElse(0));
     }
 
     /** If this is refused, the member's session runs out instead. */
@@ -179,12 +179,34 @@ final class LoneMember {
             var request = new LeaveGroupRequestData()
                     .setGroupId(groupId)
                     .setMembers(List.of(new MemberIdentity().setMemberId(memberId)));
-            caller.call(coordinator, request, new LeaveGroupResponseData());
+            call(request, LeaveGroupResponseData::new, LeaveGroupResponseData::errorCode);
         } else {
-            caller.call(
-                    coordinator,
+            call(
                     consumerHeartbeat().setMemberEpoch(ConsumerGroupHeartbeatRequest.LEAVE_GROUP_MEMBER_EPOCH),
-                    new ConsumerGroupHeartbeatResponseData());
+                    ConsumerGroupHeartbeatResponseData::new,
+                    ConsumerGroupHeartbeatResponseData::errorCode);
+        }
+    }
+
+    private <T extends ApiMessage> boolean succeeds(ApiMessage request, Supplier<T> empty, ToIntFunction<T> errorCode) {
+        return errorCode.applyAsInt(call(request, empty, errorCode)) == Errors.NONE.code();
+    }
+
+    /** It follows the group to a new coordinator, and stays a member. */
+    private <T extends ApiMessage> T call(ApiMessage request, Supplier<T> empty, ToIntFunction<T> errorCode) {
+        while (true) {
+            if (coordinator == null) {
+                coordinator = load.shared.cluster.coordinatorOf(groupId);
+            }
+            Optional<T> answer = caller.call(coordinator, request, empty.get())
+                    .filter(given -> !(Errors.forCode((short) errorCode.applyAsInt(given))
+                                    .exception()
+                            instanceof RetriableException));
+            if (answer.isPresent()) {
+                return answer.get();
+            }
+            coordinator = null;
+            load.backOff();
         }
     }
 }
