@@ -73,6 +73,7 @@ Cores in the seventh minute or later after load, for the nodes that aren't contr
 |---|--:|--:|
 | Before, seven nodes, an overloaded machine | 0.0076 to 0.0079 | 0.0102 to 0.0112 |
 | After, eleven nodes, a calmer one | 0.0059 to 0.0061 | 0.0048 to 0.0052 |
+| The same, once retention and load reports also skipped idle journals | 0.0063 to 0.0066 | 0.0046 to 0.0052 |
 
-They held 230 to 265 MB. A controller costs 0.009 more, mostly in Ratis and its links, which was left alone. So in a cluster of three or five, where every node is one,
-the median is 0.014 rather than 0.01.
+They held 230 to 265 MB. The engine is still four fifths of this, at about 0.4 ms for each tick and ping. A controller costs 0.01 more, mostly in Ratis and its links, which was left alone. So in a cluster of three or five, where every node is one,
+the median is about 0.015 rather than 0.01.
