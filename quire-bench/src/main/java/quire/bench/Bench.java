@@ -175,7 +175,17 @@ public final class Bench {
 
     private Trial trial(long rate, Duration warmup, Duration duration, boolean mayGiveUp) {
         return new TrialRun(generator, cpu, progress, rate, this::isToldToStop)
-                .run(System.nanoTime() + warmup.toNanos(), (int) duration.toSeconds(), mayGiveUp, options.patience);
+                .run(
+                        System.nanoTime() + warmup.toNanos(),
+                        this::partOfRate,
+                        (int) duration.toSeconds(),
+                        mayGiveUp,
+                        options.patience);
+    }
+
+    private double partOfRate(int second) {
+        long rampSeconds = options.ramp.toSeconds();
+        return rampSeconds == 0 ? 1 : Math.clamp((options.warmup.toSeconds() + second + 1.0) / rampSeconds, 0, 1);
     }
 
     private boolean isToldToStop() {

@@ -45,6 +45,13 @@ public final class BenchOptions {
     Duration warmup = Duration.ofSeconds(10);
 
     @Option(
+            names = "--ramp",
+            paramLabel = "TIME",
+            converter = Span.class,
+            description = "With --rate: begin the warm-up by raising the rate evenly, for this long.")
+    Duration ramp = Duration.ZERO;
+
+    @Option(
             names = "--stop-file",
             paramLabel = "FILE",
             description = "With --rate: end early, and verify as usual, once this file exists.")
@@ -95,6 +102,9 @@ public final class BenchOptions {
     }
 
     void validate() {
+        Workload.require(
+                ramp.isZero() || (rate != null && ramp.compareTo(warmup) <= 0),
+                "--ramp needs --rate, and must fit in --warmup");
         workload.validate();
         sideLoads.validate();
         Workload.require(rate != null || !sideLoads.any(), "side loads such as --groups and --neighbour need --rate");

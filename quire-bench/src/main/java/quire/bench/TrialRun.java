@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntToDoubleFunction;
 import org.HdrHistogram.Histogram;
 import quire.bench.load.Generator;
 import quire.bench.load.Kind;
@@ -44,13 +45,22 @@ final class TrialRun {
         this.toldToStop = toldToStop;
     }
 
-    /** @param mayGiveUp whether to stop as soon as the limits can no longer be met */
-    Trial run(long measureFrom, int seconds, boolean mayGiveUp, Duration patience) {
+    /**
+     * @param part of the rate to offer in a second of the warm-up, by its number, which is negative
+     * @param mayGiveUp whether to stop as soon as the limits can no longer be met
+     */
+    Trial run(long measureFrom, IntToDoubleFunction part, int seconds, boolean mayGiveUp, Duration patience) {
         long now = System.nanoTime();
-        generator.load(rate, now, measureFrom, measureFrom + seconds * SECOND_NANOS);
+        long measureUntil = measureFrom + seconds * SECOND_NANOS;
+        int firstSecond = (int) Math.min(0, (now - measureFrom) / SECOND_NANOS);
+        generator.load(Math.round(rate * part.applyAsDouble(firstSecond - 1)), now, measureFrom, measureUntil);
         Generator.Sample first = generator.sample();
-        for (int second = (int) Math.min(0, (now - measureFrom) / SECOND_NANOS); second <= 0; second++) {
+        for (int second = firstSecond; second <= 0; second++) {
             Pause.until(measureFrom + second * SECOND_NANOS);
+            if (part.applyAsDouble(second) != part.applyAsDouble(second - 1)) {
+                generator.load(
+                        Math.round(rate * part.applyAsDouble(second)), System.nanoTime(), measureFrom, measureUntil);
+            }
             first = generator.sample();
             withStragglers.add(first.tally());
             progress.second(secondOf(second, first.tally(), first.backlog()));
