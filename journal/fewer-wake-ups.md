@@ -27,3 +27,16 @@ cores after 30 s of load, but without it the loops cost half as much again.
 **Chosen:** rest up to 2 ms (`PacedIo`), which saved a fifth of the CPU. A write waits for five turns, so a fixed rest would
 slow a lone client that sends one message at a time by several times, and the second row shows it hurting where CPU is
 plentiful. So the rest follows the machine's load (`Pace`): none below 40%, all of it from 70%.
+
+## Later: it rested too early
+
+At 1,500,000 msgs/s, 30 four-core machines are about 60% busy, so the loops rested over 1 ms with a core and a half idle. We
+switched resting off and on every ten seconds within one run, together with the two controls on hot journals. The median quiet
+acknowledgement, in two rounds:
+
+| | resting | not resting |
+|---|---|---|
+| As built | 40.6, 39.9 ms | 33.5, 27.8 ms |
+| Bulk bytes not paced, and the hot window fixed at its largest | 34.8, 35.1 ms | 31.6, 30.7 ms |
+
+So resting now begins at 70% and is whole from 95%. That keeps it for many nodes on one machine, where it was measured to help.

@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  */
 public final class Pace implements LongSupplier {
     private static final long LONGEST_REST_NANOS = 2_000_000;
-    private static final double RELAXED_LOAD = 0.4;
-    private static final double TIGHT_LOAD = 0.7;
+    private static final double RELAXED_LOAD = 0.7;
+    private static final double TIGHT_LOAD = 0.95;
 
     /** With fewer turns a second than this there is nothing to gain, so an idle node doesn't even look at the load. */
     private static final int BUSY_TURNS = 500;
