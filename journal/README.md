@@ -128,6 +128,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-session-that-changed-its-names](a-session-that-changed-its-names.md): after an outage, a stock consumer could silently get nothing of a partition
 - [reading-old-pieces](reading-old-pieces.md): reading ahead by byte position, and telling a dead replica from a busy one
 - [auditing-pieces-after-a-loss](auditing-pieces-after-a-loss.md): one repair loop for lost pieces and lost routes
+- [what-old-pieces-may-cost](what-old-pieces-may-cost.md): turns at trims, bytes that quotas missed, endless returns home, and a cut between two leaders
 - [when-partitions-move](when-partitions-move.md): measuring heat, choosing journals, slow nodes, and new homes after growth
+- [whose-lateness-is-it](whose-lateness-is-it.md): telling a slow node from one that a tenant has filled
 - [sealing-and-continuing](sealing-and-continuing.md): pieces' ids, publishing routes, and what a seal freezes
 - [clients-during-a-move](clients-during-a-move.md): writes waited 30 ms at a move, but a consumer with other partitions waited 530

@@ -68,14 +68,12 @@ These rest on reading, except where a test is named.
 - **Topics of over 8,192 partitions**, grown as well. `WideTopicMoveTest` moves, reads, trims and deletes pieces under each of a topic's numbers.
 - **Moves that a tenant causes.** Each takes over a second of sustained writing, or a minute of quiet, and a partition has one route however often it moves.
 
-## Known, and left as they are
+## Known, and mended later
 
-- DeleteRecords inside an old piece searches on the other node's maintenance thread, where tenants don't take turns. At most four messages
-  of 500 searches wait for each pair of journals.
-- Reading ahead, and the search for a repeated batch's original, move bytes between nodes that the tenant's read quota never sees.
-  They count against its 8 MiB in flight, and take its turns at the disk.
-- The wait to go home doubles for each visit to a hot journal that the list of pieces shows. A visit in which nothing was written is dropped from the list.
-- A follower's delay is measured in hot journals too. A tenant that fills the link to one follower might make that node look slow for long
-  enough to lose its quiet journals' leadership. We did not try to bring that about.
+Four more were first left as they were. A tenant that filled one node's link [could move bystanders](whose-lateness-is-it.md). The others,
+with a cut that blocked trims, are in [what a tenant's old pieces may cost](what-old-pieces-may-cost.md).
+
+## Known, and left as it is
+
 - A move is a change of leader, so it has the same [gap](../docs/guarantees.md#forgotten-producers) for a forgotten producer's first two batches.
   A node remembers a refusal by piece, and so not across a move.

@@ -54,6 +54,7 @@ journals, and the most held is 1.42.
 
 A partition that fills a node made that node a little late in the model, was moved for it, and 40 others had to make way. We first
 blamed noise in the rates, and changed three rules before we looked. Mild lateness now doesn't count against an overloaded node.
+That was [not enough](whose-lateness-is-it.md) to spare bystanders.
 
 ## New homes
 
@@ -63,6 +64,9 @@ a hot neighbour or a failover start a round. Only growth, or a gross imbalance, 
 Three real nodes with 150,000 partitions were grown to nine under light load. Moving 98,505 partitions took 105 s, every quiet
 tenant kept one leader, and every message was verified.
 
-**What is left.** Reads are not counted as load. A tenant with a partition in a hot journal keeps its old home after growth. New
+A tenant with a partition in a hot journal at first kept its old home. If every tenant had one, growth from three nodes to six never
+evened out in the model, even after they cooled. Now the rest move, and the absent one follows them when it cools. A topic that is wholly away waits for a later round.
+
+**What is left.** Reads are not counted as load. A partition that goes home in the very moment when its topic is rehomed can be left behind. New
 topics can be born in a journal that is being emptied of a slow node, and then move again. A node that hovers at the limit
 now and then gives up one partition.

@@ -14,6 +14,7 @@ import quire.model.ByteWriter;
  * @param hasRoom whether its disk has space to spare
  * @param holed the journals of which it knows its replica to be damaged
  * @param awaitsHandoffs whether a move into one of its quiet journals is unfinished
+ * @param backlogBytes what it has read for consumers that are behind, since its last report
  */
 public record NodeReport(
         List<Load> loads,
@@ -22,7 +23,8 @@ public record NodeReport(
         int relief,
         boolean hasRoom,
         List<Integer> holed,
-        boolean awaitsHandoffs) {
+        boolean awaitsHandoffs,
+        long backlogBytes) {
     /**
      * One journal's writes. A write's cost is its bytes, and a fixed amount for being a request.
      *
@@ -130,7 +132,8 @@ public record NodeReport(
                 .int32(relief)
                 .bool(hasRoom)
                 .list(holed, (item, o) -> o.int32(item))
-                .bool(awaitsHandoffs);
+                .bool(awaitsHandoffs)
+                .int64(backlogBytes);
     }
 
     static NodeReport read(ByteReader in) {
@@ -141,6 +144,7 @@ public record NodeReport(
                 in.int32(),
                 in.bool(),
                 in.list(ByteReader::int32),
-                in.bool());
+                in.bool(),
+                in.int64());
     }
 }

@@ -154,6 +154,44 @@ class BalancingTest {
     }
 
     @Test
+    void aTenantThatRetainsNothingAndHeatsUpWheneverItIsHomeMovesEverMoreRarely() {
+        ModelCluster cluster = new ModelCluster(3, 1, 1);
+        long partition = cluster.partitionsOf(0).getFirst();
+        cluster.traffic.retainsNothing = true;
+
+        for (int second = 0; second < 3600; second += 2) {
+            cluster.traffic.rates.clear();
+            if (cluster.journalOf(partition).kind() == QUIET) {
+                cluster.traffic.rates.put(partition, 1e6);
+            }
+            cluster.run(2);
+        }
+
+        assertThat(cluster.moves().size()).isBetween(8, 14);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, ModelCluster.PER_TENANT})
+    void tenantsThatAreHotWhileTheClusterGrowsEndEvenlySpreadAndEachTogether(int hotOfEach) {
+        ModelCluster cluster = new ModelCluster(3, 120, 1);
+        List<Long> hot = IntStream.range(0, 120)
+                .mapToObj(tenant -> cluster.partitionsOf(tenant).subList(0, hotOfEach))
+                .flatMap(List::stream)
+                .toList();
+        cluster.traffic.heat(hot, 0, 2e8);
+        cluster.run(20);
+
+        cluster.addNodes(3);
+        cluster.run(100);
+        assertThat(cluster.mostPartitionsLed()).isLessThan(1.3);
+        cluster.traffic.rates.clear();
+        cluster.run(150);
+
+        assertThat(cluster.mostPartitionsLed()).isLessThan(1.1);
+        assertThat(IntStream.range(0, 120)).allMatch(tenant -> isTogether(cluster, tenant));
+    }
+
+    @Test
     void nearTheCapAPartitionStaysInItsHotJournal() {
         ModelCluster cluster = new ModelCluster(3, 1, 1);
         long partition = cluster.partitionsOf(0).getFirst();

@@ -44,8 +44,20 @@ final class ModelTraffic {
     /** Nodes whose commits are slow while they lead anything but the hottest partition. */
     final Set<Integer> crowded = new HashSet<>();
 
+    /** Nodes with a link or disk that any hot traffic fills, though it is ample for quiet writes. */
+    final Set<Integer> narrow = new HashSet<>();
+
+    /** Nodes whose link or disk is filled by a consumer's backlog. */
+    final Set<Integer> replaying = new HashSet<>();
+
+    /** How long hot partitions' writes wait for their leader's link, whichever node that is. */
+    double pacingMicros;
+
     /** With more, a node that has a speed of its own falls out of its hot journals' in-sync sets. */
     double heldAtMost = Double.MAX_VALUE;
+
+    /** Whether messages expire so soon that no partition lists its earlier pieces. */
+    boolean retainsNothing;
 
     /** How busy an average node is. */
     double utilisation = 0.2;
@@ -92,7 +104,7 @@ final class ModelTraffic {
             List<SealedPiece> history =
                     new ArrayList<>(pieceOf(route.partitionId()).history());
             history.add(new SealedPiece(route.piece() - 1, route.from(), 0, 1, 1, 0, 0, 0, 0));
-            pieces.put(route.partitionId(), new Piece(route.piece(), 0, false, history));
+            pieces.put(route.partitionId(), new Piece(route.piece(), 0, false, retainsNothing ? List.of() : history));
             meter(route.journal()).arrived(route.pieceId());
         }
     }
@@ -162,7 +174,15 @@ final class ModelTraffic {
             if (node.isRunning()) {
                 reports.put(
                         node.id(),
-                        new NodeReport(loads, races, commits, reliefs.applyAsInt(node.id()), true, List.of(), false));
+                        new NodeReport(
+                                loads,
+                                races,
+                                commits,
+                                reliefs.applyAsInt(node.id()),
+                                true,
+                                List.of(),
+                                false,
+                                replaying.contains(node.id()) ? 20_000_000 : 0));
             }
         }
         return reports;
@@ -187,12 +207,14 @@ final class ModelTraffic {
             slowest = Math.max(slowest, delays[member.node()]);
         }
         double sending = crowded.contains(row.leader()) ? 300_000 * Math.max(0, led(row.leader()) - hottestShare()) : 0;
-        return new Commits(batches, (long) (batches * (delays[row.leader()] + slowest + sending)));
+        double paced = row.kind() == JournalKind.HOT ? pacingMicros : 0;
+        return new Commits(batches, (long) (batches * (delays[row.leader()] + slowest + sending + paced)));
     }
 
     /** A queue's: short until the node is nearly full. Past that, producers are held back, and it grows no longer. */
     private double delayMicros(int node) {
-        return 3000 / Math.max(0.02, 1 - busy(node)) * noise();
+        boolean isFull = replaying.contains(node) || (narrow.contains(node) && held(node) > 0);
+        return 3000 / Math.max(0.02, isFull ? 0 : 1 - busy(node)) * noise();
     }
 
     /** Leading is three fifths of the work. A node that hardly runs is busy with nothing to do. */

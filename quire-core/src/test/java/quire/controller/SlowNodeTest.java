@@ -9,6 +9,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 
@@ -163,5 +165,74 @@ class SlowNodeTest {
         assertThat(cluster.journals()).map(JournalRow::leader).isEqualTo(leaders);
         assertThat(cluster.handovers).isEmpty();
         assertThat(cluster.moves()).hasSizeLessThanOrEqualTo(2).allMatch(route -> route.partitionId() == hot);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 6, 12})
+    void aTenantThatFillsOneNodesLinkWithAFairShareOfItsWritesMovesNoBystander(int nodes) {
+        ModelCluster cluster = new ModelCluster(nodes, 600, 1);
+        List<Long> hot = BalancingTest.hotSet(cluster, 0, 600);
+        cluster.traffic.heat(hot, 0, 3e8);
+        cluster.traffic.narrow.add(1);
+
+        cluster.run(1500);
+
+        assertThat(cluster.handovers)
+                .allMatch(handover -> cluster.journals().get(handover.journal()).kind() == JournalKind.HOT);
+        assertThat(cluster.moves()).allMatch(route -> hot.contains(route.partitionId()));
+        assertThat(cluster.traffic.led(1)).as("the node is spared hot load").isLessThan(0.6);
+    }
+
+    @Test
+    void norDoesOneThatFillsItByReadingABacklogButTheNodeIsRelievedIfItStaysSlowAfterThat() {
+        ModelCluster cluster = new ModelCluster(6, 600, 1);
+        long hot = cluster.partitionsOf(0).getFirst();
+        cluster.traffic.heat(List.of(hot), 0, 2e5);
+        cluster.traffic.utilisation = 0.05;
+        cluster.traffic.replaying.add(1);
+
+        cluster.run(300);
+        assertThat(cluster.handovers)
+                .allMatch(handover -> cluster.journals().get(handover.journal()).kind() == JournalKind.HOT);
+        assertThat(cluster.moves()).allMatch(route -> route.partitionId() == hot);
+
+        cluster.traffic.replaying.clear();
+        cluster.traffic.speeds.put(1, 0.001);
+        cluster.run(20);
+        assertThat(cluster.journalsLedBy(1)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPartitionThatWouldFillAnyLinkOrDiskStaysInItsFirstHotJournal(boolean isLink) {
+        ModelCluster cluster = new ModelCluster(6, 600, 1);
+        List<Long> hot = cluster.partitionsOf(0).subList(0, 1);
+        cluster.traffic.utilisation = 0.05;
+        cluster.traffic.heat(hot, 0, 2e6);
+        cluster.run(60);
+
+        cluster.traffic.heat(hot, 0, 1e8);
+        cluster.traffic.pacingMicros = isLink ? 250_000 : 0;
+        cluster.traffic.utilisation = isLink ? 0.05 : 1.5;
+        cluster.run(600);
+
+        assertThat(cluster.moves()).hasSize(1);
+        assertThat(cluster.handovers).isEmpty();
+    }
+
+    @Test
+    void butItLeavesALeaderThatCarriedItWellAndHasSinceSlowedDown() {
+        ModelCluster cluster = new ModelCluster(6, 600, 1);
+        long hot = cluster.partitionsOf(0).getFirst();
+        cluster.traffic.utilisation = 0.05;
+        cluster.traffic.pacingMicros = 250_000;
+        cluster.traffic.heat(List.of(hot), 0, 1e8);
+        cluster.run(60);
+        int leader = cluster.journalOf(hot).leader();
+
+        cluster.traffic.speeds.put(leader, 0.1);
+        cluster.run(30);
+
+        assertThat(cluster.journalOf(hot).replicas()).doesNotContain(leader);
     }
 }

@@ -89,6 +89,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     /** Decides each append's outcome. With TIMED_OUT it is appended all the same; with other failures it is not. */
     public volatile Function<byte[], Outcome> appendFault = _ -> Outcome.OK;
 
+    /** What each append claims to have read in search of an original. */
+    public volatile long searchedBytes;
+
     /** @param port where clients are told that this node listens */
     public InMemoryBroker(int port) {
         change(new Change.Founded(42));
@@ -295,7 +298,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         long baseOffset = log.append(id, batch, route.clientEpoch(journal.epoch()));
         listeners.forEach(listener -> listener.committed(id));
         return outcome == Outcome.OK
-                ? new AppendResult(outcome, baseOffset, log.startOffset)
+                ? new AppendResult(outcome, baseOffset, log.startOffset, searchedBytes)
                 : AppendResult.refused(outcome);
     }
 

@@ -81,7 +81,10 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
 
     @Override
     public long retainedBytes(long partitionId) {
-        return sizeOf(List.copyOf(broker.log(partitionId).byEndOffset.values()));
+        boolean isAwaited = broker.unfinishedMoves.stream().anyMatch(route -> route.pieceId() == partitionId);
+        return isAwaited
+                ? 0
+                : sizeOf(List.copyOf(broker.log(partitionId).byEndOffset.values()));
     }
 
     @Override

@@ -9,7 +9,10 @@ import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -130,6 +133,37 @@ class MovingPartitionTest {
         node.broker.finishMove(route);
 
         assertThat(listed()).extracting("errorCode", "offset", "leaderEpoch").containsExactly((short) 0, 1L, 2);
+    }
+
+    @Test
+    void soDoesAListingOfSizes() {
+        write(producer, ORDERS, 0, batch("paid"));
+        Route route = node.broker.beginMove(topic, 0, 1);
+        long lookups = node.broker.leadershipLookups.get();
+        consumer.send(new DescribeLogDirsRequestData().setTopics(null));
+        await("it has looked at both partitions", () -> node.broker.leadershipLookups.get() > lookups + 1);
+
+        node.broker.finishMove(route);
+
+        var folder =
+                consumer.receive(DescribeLogDirsResponseData.class).results().getFirst();
+        assertThat(folder.topics().getFirst().partitions())
+                .extracting("partitionIndex")
+                .containsExactly(0, 1);
+    }
+
+    @Test
+    void andSoDoesATenantsUsage() {
+        write(producer, ORDERS, 0, batch("paid"));
+        long stored = node.server.accounts().usage("shop").storedBytes();
+        Route route = node.broker.beginMove(topic, 0, 1);
+        long lookups = node.broker.leadershipLookups.get();
+        var usage = CompletableFuture.supplyAsync(() -> node.server.accounts().usage("shop"));
+        await("the count has begun", () -> node.broker.leadershipLookups.get() > lookups);
+
+        node.broker.finishMove(route);
+
+        assertThat(usage.join().storedBytes()).isPositive().isEqualTo(stored);
     }
 
     @Test

@@ -68,6 +68,20 @@ class QuotaTest {
     }
 
     @Test
+    void theSearchForARepeatsOriginalCountsAsReadingAndHoldsUpWritesThoughAConsumersDebtDoesNot() {
+        node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 100L));
+        write(acme, "acme.orders");
+        acme.call(Requests.fetch(orders, 0), FetchResponseData.class);
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isZero();
+
+        node.broker.searchedBytes = 1_000_000;
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isGreaterThan(10_000_000);
+
+        node.setQuotas("acme", Map.of());
+        assertThat(write(acme, "acme.orders").throttleTimeMs()).isZero();
+    }
+
+    @Test
     void readsAndRequestsRunUpDebtsOfTheirOwnAndAllIsCounted() {
         node.setQuotas("acme", Map.of(Quota.BYTES_OUT, 100L));
         write(acme, "acme.orders");

@@ -110,6 +110,12 @@ public final class Attempt {
         return requireNonNull(result).baseOffset();
     }
 
+    /** How much its leader read in search of its original. */
+    public long searchedBytes() {
+        awaitOutcome();
+        return requireNonNull(result).searchedBytes();
+    }
+
     /** From sending to the answer. */
     public Duration latency() {
         awaitOutcome();

@@ -39,6 +39,10 @@ final class DuplicateBatchSearch {
         return searchBack(latestOffset + 1, FIRST_STEP_BACK);
     }
 
+    long bytesRead() {
+        return bytesRead;
+    }
+
     /** The log reads only forwards, so this takes ever longer steps back and reads each stretch. */
     private CompletableFuture<OptionalLong> searchBack(long end, long step) {
         if (end <= startOffset || bytesRead >= MAX_SEARCH_BYTES) {
@@ -52,8 +56,8 @@ final class DuplicateBatchSearch {
 
     private CompletableFuture<OptionalLong> scan(long from, long end) {
         return reader.read(from, READ_BYTES).thenCompose(batches -> {
+            batches.forEach(batch -> bytesRead += batch.bytes().length);
             for (CommittedBatch batch : batches) {
-                bytesRead += batch.bytes().length;
                 if (isOriginal(batch.bytes())) {
                     return CompletableFuture.completedFuture(OptionalLong.of(Batches.baseOffset(batch.bytes())));
                 }

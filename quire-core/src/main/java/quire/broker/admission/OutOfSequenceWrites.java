@@ -41,17 +41,18 @@ final class OutOfSequenceWrites {
         searches.merge(tenant, 1, Integer::sum);
         long startOffset = led.startOffset(write.pieceId());
         DuplicateBatchSearch.Reader reader = (offset, bytes) -> led.read(write.topic(), write.route(), offset, bytes);
-        new DuplicateBatchSearch(write.batch(), startOffset, reader)
-                .backFrom(latestOffset)
+        var search = new DuplicateBatchSearch(write.batch(), startOffset, reader);
+        search.backFrom(latestOffset)
                 .whenCompleteAsync(
                         (original, failure) -> {
                             searches.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
+                            ProducedBatch searched = write.afterSearching(search.bytesRead());
                             if (failure != null) {
-                                write.refuse(Outcome.TIMED_OUT, telemetry);
+                                searched.refuse(Outcome.TIMED_OUT, telemetry);
                             } else if (original.isPresent()) {
-                                write.done().accept(new AppendResult(Outcome.OK, original.getAsLong(), startOffset));
+                                searched.done().accept(new AppendResult(Outcome.OK, original.getAsLong(), startOffset));
                             } else {
-                                refuseAsOutOfOrder(write);
+                                refuseAsOutOfOrder(searched);
                             }
                         },
                         engine);

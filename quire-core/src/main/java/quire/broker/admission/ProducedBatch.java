@@ -20,6 +20,12 @@ public record ProducedBatch(
                 : new ProducedBatch(topic, latest, batch, expectedOffset, done, arrivedNanos);
     }
 
+    /** The same, but that its result tells of a search. */
+    ProducedBatch afterSearching(long bytes) {
+        return new ProducedBatch(
+                topic, route, batch, expectedOffset, result -> done.accept(result.afterSearching(bytes)), arrivedNanos);
+    }
+
     public void refuse(Outcome outcome, Telemetry telemetry) {
         telemetry.refusals++;
         done.accept(AppendResult.refused(outcome));

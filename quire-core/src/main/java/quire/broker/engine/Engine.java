@@ -34,6 +34,7 @@ import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
 import quire.broker.read.BacklogReads;
+import quire.broker.retention.TrimRelay;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.broker.scheduling.SendScheduler;
 import quire.broker.status.FollowerDelays;
@@ -75,6 +76,7 @@ public final class Engine implements Broker {
     private final SuspectedNodes suspects = new SuspectedNodes();
     private final Telemetry telemetry;
     private final NodeMessenger messenger;
+    private final TrimRelay trimRelay;
     private final SendScheduler scheduler;
     private final InFlightWindow quietWindow;
     private final InFlightWindow hotWindow;
@@ -104,6 +106,7 @@ public final class Engine implements Broker {
         var delays = new FollowerDelays();
         telemetry = new Telemetry(config);
         messenger = new NodeMessenger(config.self(), host, contact, store::headroom, telemetry);
+        trimRelay = new TrimRelay(nodeId(), messenger, cluster::topology);
         scheduler = new SendScheduler(host.engine());
 
         quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
@@ -123,13 +126,24 @@ public final class Engine implements Broker {
                 telemetry,
                 backlogReads::acknowledged);
         var leaders = new LeaderRoleAssembler(
-                messenger, host, catalog, writePaths, backlogReads, history, delays, telemetry, led, listeners);
+                messenger,
+                trimRelay,
+                host,
+                catalog,
+                writePaths,
+                backlogReads,
+                history,
+                delays,
+                telemetry,
+                led,
+                listeners);
         var assembler = new JournalAssembler(
                 config,
                 host,
                 store,
                 cluster,
                 messenger,
+                trimRelay,
                 leaders,
                 catchUpBudget,
                 maintenance,
@@ -144,7 +158,8 @@ public final class Engine implements Broker {
         feed = new MetadataFeed(config, cluster, store, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine());
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
-        heartbeat = new HeartbeatResponder(messenger, cluster, journals, delays, telemetry);
+        heartbeat =
+                new HeartbeatResponder(messenger, cluster, journals, delays, telemetry, backlogReads::takeBytesRead);
         notices = new RegistrationNotices(config.self(), host::fail);
         controller =
                 new ControllerMessageHandler(config, contact, messenger, feed, admin, heartbeat, notices, journals);
@@ -189,7 +204,11 @@ public final class Engine implements Broker {
                 withJournal(replication.journal(), journal -> journal.roles().receive(from, replication));
             case CopyMessage copy -> withJournal(copy.journal(), journal -> journal.receive(from, copy));
             case MoveMessage move -> withJournal(move.journal(), journal -> journal.receive(from, move));
-            case TrimMessage trim -> withJournal(trim.journal(), journal -> journal.receive(from, trim));
+            case TrimMessage trim -> {
+                if (trimRelay.receive(from.node(), trim)) {
+                    withJournal(trim.journal(), journal -> journal.receive(from, trim));
+                }
+            }
             case HistoryMessage query -> history.receive(from.node(), query);
             case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
             case ControlMessage.Yield request ->
@@ -268,6 +287,7 @@ public final class Engine implements Broker {
         catchUpBudget.tick(store.unflushedBytes());
         backlogReads.tick();
         history.tick();
+        trimRelay.tick();
         quietWindow.tick();
         hotWindow.tick();
         spaceAdmission.tick();

@@ -2,6 +2,7 @@ package quire.broker.engine;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
 import quire.broker.journal.LeaderRole;
@@ -22,6 +23,7 @@ final class HeartbeatResponder {
     private final HostedJournals journals;
     private final FollowerDelays followerDelays;
     private final Telemetry telemetry;
+    private final LongSupplier backlogBytes;
     private boolean stopping;
 
     /** Means nothing to this node, which only keeps it for the next controller. */
@@ -32,12 +34,14 @@ final class HeartbeatResponder {
             ClusterState cluster,
             HostedJournals journals,
             FollowerDelays followerDelays,
-            Telemetry telemetry) {
+            Telemetry telemetry,
+            LongSupplier backlogBytes) {
         this.messenger = messenger;
         this.cluster = cluster;
         this.journals = journals;
         this.followerDelays = followerDelays;
         this.telemetry = telemetry;
+        this.backlogBytes = backlogBytes;
     }
 
     void answer(int controller, ControlMessage.Ping ping, Store.Space space) {
@@ -80,7 +84,8 @@ final class HeartbeatResponder {
                 relief,
                 space == Store.Space.ENOUGH,
                 holed,
-                awaitsHandoffs);
+                awaitsHandoffs,
+                backlogBytes.getAsLong());
         messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report));
     }
 }

@@ -19,6 +19,8 @@ import quire.broker.move.JournalMoves;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.ProducerExpiry;
 import quire.broker.retention.Retention;
+import quire.broker.retention.TrimRelay;
+import quire.broker.retention.TrimSearches;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.broker.scheduling.SendScheduler;
 import quire.broker.status.Telemetry;
@@ -34,6 +36,8 @@ final class JournalAssembler {
     private final Store store;
     private final ClusterState cluster;
     private final NodeMessenger messenger;
+    private final TrimRelay trimRelay;
+    private final TrimSearches trimSearches;
     private final LeaderRoleFactory leaders;
     private final CatchUpBudget catchUpBudget;
     private final MaintenanceQueue maintenance;
@@ -47,6 +51,7 @@ final class JournalAssembler {
             Store store,
             ClusterState cluster,
             NodeMessenger messenger,
+            TrimRelay trimRelay,
             LeaderRoleFactory leaders,
             CatchUpBudget catchUpBudget,
             MaintenanceQueue maintenance,
@@ -58,6 +63,8 @@ final class JournalAssembler {
         this.store = store;
         this.cluster = cluster;
         this.messenger = messenger;
+        this.trimRelay = trimRelay;
+        this.trimSearches = new TrimSearches(messenger, host.maintenance(), host.engine());
         this.leaders = leaders;
         this.catchUpBudget = catchUpBudget;
         this.maintenance = maintenance;
@@ -85,7 +92,8 @@ final class JournalAssembler {
                 journal,
                 roles,
                 moves,
-                new Retention(journal, cluster.catalog(), messenger, expiry, host.maintenance(), host.engine()),
+                new Retention(
+                        journal, cluster.catalog(), trimRelay, trimSearches, expiry, host.maintenance(), host.engine()),
                 new ReplicaRepair(journal, pullers.get(), trimmer),
                 new CopySource(replica, messenger, maintenance, host.engine(), config.copyReplyBytes()),
                 messenger,

@@ -16,6 +16,7 @@ import quire.broker.read.PartitionReads;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.HistoryDeletions;
+import quire.broker.retention.TrimRelay;
 import quire.broker.status.FollowerDelays;
 import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
@@ -28,6 +29,7 @@ import quire.replication.Surroundings;
 /** Connects the parts of a new leader. */
 final class LeaderRoleAssembler implements LeaderRoleFactory {
     private final Surroundings surroundings;
+    private final TrimRelay trimRelay;
     private final Host host;
     private final Catalog catalog;
     private final WritePathFactory writePaths;
@@ -40,6 +42,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
 
     LeaderRoleAssembler(
             Surroundings surroundings,
+            TrimRelay trimRelay,
             Host host,
             Catalog catalog,
             WritePathFactory writePaths,
@@ -50,6 +53,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
             LedJournals led,
             Broker.Listener listeners) {
         this.surroundings = surroundings;
+        this.trimRelay = trimRelay;
         this.host = host;
         this.catalog = catalog;
         this.writePaths = writePaths;
@@ -68,7 +72,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
         var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), settleSoon);
         var reads = new PartitionReads(journal.replica(), backlogReads, history);
-        var deletions = new HistoryDeletions(journal, log, surroundings);
+        var deletions = new HistoryDeletions(journal, log, trimRelay);
         var view =
                 new LeaderView(log, deletions, journal.replica(), journal.clock(), reads, backlogReads, host.engine());
         var probe = new FollowerLatencyProbe(journal, leader, followerDelays, host::elapsedNanos);

@@ -22,6 +22,8 @@ import quire.protocol.HistoryMessage.ReadPiece;
  *
  * <p>A consumer is known by where its last read ended. Each read that goes on from there earns it one more stretch ahead,
  * so a single look-up causes none, and a short run little. Whatever goes wrong, an ordinary read follows.
+ *
+ * <p>A tenant's quota sees only what its consumers are given, so what is thrown away is held to a multiple of that.
  */
 final class ReadAhead {
     /** The most that one answer holds, but for a larger batch. Sending it holds up the engine for under a millisecond. */
@@ -29,6 +31,7 @@ final class ReadAhead {
 
     private static final int MIN_STRETCH_BYTES = 64 << 10;
     private static final int MAX_STRETCHES = 6;
+    private static final int AHEAD_PER_BYTE_GIVEN = 2;
     private static final int MAX_BYTES = 32 << 20;
     private static final int MAX_CONSUMERS = 4096;
 
@@ -50,6 +53,9 @@ final class ReadAhead {
         int depth;
         int heldBytes;
         long usedAtTick;
+
+        /** The most that it may hold: earned by what it is given, and lost with what is thrown away. */
+        long allowedBytes;
 
         Stream(String tenant) {
             this.tenant = tenant;
@@ -74,7 +80,7 @@ final class ReadAhead {
     void read(Request request, CompletableFuture<List<CommittedBatch>> result) {
         Stream stream = streams.remove(new Position(request.piece, request.offset));
         if (stream == null) {
-            readDirectly(request, result);
+            readDirectly(request, 0, result);
         } else {
             stream.depth = Math.min(stream.depth + 1, MAX_STRETCHES);
             askAhead(stream, request, request.offset);
@@ -82,7 +88,7 @@ final class ReadAhead {
         }
     }
 
-    private void readDirectly(Request request, CompletableFuture<List<CommittedBatch>> result) {
+    private void readDirectly(Request request, long allowedBytes, CompletableFuture<List<CommittedBatch>> result) {
         CompletableFuture<PieceAnswer> asked =
                 ask(request, request.offset, ReadPiece.AT_OFFSET, Math.min(request.maxBytes, MAX_READ_BYTES));
         result.exceptionallyAsync(
@@ -97,6 +103,7 @@ final class ReadAhead {
                 Stream stream = new Stream(request.tenant);
                 stream.nextByte =
                         batches.getLast().bytesBefore() + batches.getLast().bytes().length;
+                stream.allowedBytes = allowedBytes + AHEAD_PER_BYTE_GIVEN * sizeOf(batches);
                 keep(stream, request.piece, batches.getLast().endOffset());
                 result.complete(batches);
             } else {
@@ -112,7 +119,9 @@ final class ReadAhead {
 
     private void askAhead(Stream stream, Request request, long offset) {
         int bytes = Math.clamp(request.maxBytes, MIN_STRETCH_BYTES, MAX_READ_BYTES);
-        while (stream.heldBytes < stream.depth * bytes && hasRoom(stream.tenant, bytes)) {
+        while (stream.heldBytes < stream.depth * bytes
+                && stream.heldBytes + bytes <= stream.allowedBytes
+                && hasRoom(stream.tenant, bytes)) {
             stream.coming.add(new Stretch(bytes, ask(request, offset, stream.nextByte, bytes)));
             stream.nextByte += bytes;
             hold(stream, bytes);
@@ -129,6 +138,7 @@ final class ReadAhead {
         List<CommittedBatch> batches = take(stream, request);
         if (!batches.isEmpty()) {
             long end = batches.getLast().endOffset();
+            stream.allowedBytes += AHEAD_PER_BYTE_GIVEN * sizeOf(batches);
             if (end < request.piece.endOffset()) {
                 askAhead(stream, request, end);
             }
@@ -139,7 +149,7 @@ final class ReadAhead {
         } else {
             discard(stream);
             if (!result.isDone()) {
-                readDirectly(request, result);
+                readDirectly(request, stream.allowedBytes, result);
             }
         }
     }
@@ -173,11 +183,13 @@ final class ReadAhead {
             List<CommittedBatch> batches = read.batches();
             stream.coming.remove();
             stream.ready.addAll(batches);
-            hold(
-                    stream,
-                    batches.stream().mapToInt(batch -> batch.bytes().length).sum() - next.bytes);
+            hold(stream, (int) sizeOf(batches) - next.bytes);
         }
         return !stream.ready.isEmpty();
+    }
+
+    private static long sizeOf(List<CommittedBatch> batches) {
+        return batches.stream().mapToLong(batch -> batch.bytes().length).sum();
     }
 
     private void keep(Stream stream, PieceRef piece, long offset) {
@@ -194,6 +206,7 @@ final class ReadAhead {
         stream.coming.clear();
         stream.ready.clear();
         stream.depth = 0;
+        stream.allowedBytes -= stream.heldBytes;
         hold(stream, -stream.heldBytes);
     }
 

@@ -73,6 +73,7 @@ public final class BacklogReads implements ReadScheduler {
     private final LightReaders lightReaders = new LightReaders();
     private final BacklogPace pace;
     private int runningOnCredit;
+    private long bytesRead;
     private volatile boolean areReadsWaiting;
     private boolean wereReadsHeldBack;
     private long slowestAckNanos = -1;
@@ -88,6 +89,7 @@ public final class BacklogReads implements ReadScheduler {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
             waiting.add(tenant, new Waiting(tenant, result, () -> complete(result, read), null), cost);
+            bytesRead += Math.max(0, cost - READ_COST);
         }
         dispatch();
         return result;
@@ -98,6 +100,7 @@ public final class BacklogReads implements ReadScheduler {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
             earned.add(tenant, () -> complete(result, read), cost);
+            bytesRead += Math.max(0, cost - READ_COST);
         }
         dispatch();
         return result;
@@ -142,6 +145,14 @@ public final class BacklogReads implements ReadScheduler {
         long bytes =
                 last.bytesBefore() + last.bytes().length - batches.getFirst().bytesBefore();
         credits.advance(consumer.partitionId, consumer.offset, last.endOffset(), isOnCredit ? bytes : 0);
+        bytesRead += bytes;
+    }
+
+    /** Roughly, since the last call: for this node's consumers, and from its sealed pieces for other nodes'. */
+    public synchronized long takeBytesRead() {
+        long taken = bytesRead;
+        bytesRead = 0;
+        return taken;
     }
 
     /** For the engine thread. Acknowledgements are also the clock that spreads reads evenly between ticks. */

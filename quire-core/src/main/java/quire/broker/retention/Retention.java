@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
-import quire.broker.scheduling.MaintenanceQueue;
 import quire.model.Catalog;
 import quire.model.Network;
 import quire.model.Payload;
@@ -45,6 +44,7 @@ public final class Retention {
             LocalJournal journal,
             Catalog catalog,
             Network network,
+            TrimSearches searches,
             ProducerExpiry producerExpiry,
             Executor maintenance,
             Executor engine) {
@@ -57,7 +57,7 @@ public final class Retention {
         this.engine = engine;
         this.schedule = new RetentionSchedule(replica, journal.clock(), catalog);
         this.history = new HistoryTrimmer(journal, catalog);
-        this.sealed = new SealedPieceTrimmer(journal, network, new MaintenanceQueue(maintenance), engine);
+        this.sealed = new SealedPieceTrimmer(journal, catalog, network, searches);
     }
 
     public RetentionSchedule schedule() {

@@ -3,17 +3,17 @@ package quire.broker.retention;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
-import quire.broker.scheduling.MaintenanceQueue;
+import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.model.SealedPiece;
+import quire.model.Topic;
 import quire.partition.Partition;
 import quire.protocol.TrimMessage.FreePieces;
 import quire.protocol.TrimMessage.ListedPiece;
@@ -21,64 +21,50 @@ import quire.protocol.TrimMessage.LocateTrims;
 import quire.protocol.TrimMessage.PiecesFreed;
 import quire.protocol.TrimMessage.TrimLocation;
 import quire.protocol.TrimMessage.TrimQuery;
-import quire.protocol.TrimMessage.TrimsLocated;
 
 /** A leader's part in trimming the sealed pieces of its journal. It decides nothing: it finds batches, and frees what it is told to. */
 final class SealedPieceTrimmer {
-    private record Search(TrimQuery query, Partition piece, TrimPoint point) {}
-
     private final LocalJournal journal;
+    private final Catalog catalog;
     private final Network network;
-    private final MaintenanceQueue maintenance;
-    private final Executor engine;
+    private final TrimSearches searches;
 
-    SealedPieceTrimmer(LocalJournal journal, Network network, MaintenanceQueue maintenance, Executor engine) {
+    SealedPieceTrimmer(LocalJournal journal, Catalog catalog, Network network, TrimSearches searches) {
         this.journal = journal;
+        this.catalog = catalog;
         this.network = network;
-        this.maintenance = maintenance;
-        this.engine = engine;
+        this.searches = searches;
     }
 
     /** It says nothing of a piece that isn't here, since this node may have been deposed before that came. */
     void locate(int from, LocateTrims question) {
         long now = journal.clock().nowMillis();
-        List<Search> searches = new ArrayList<>();
+        var asker = new TrimSearches.Asker(from, question.asker(), question.askedAtMillis());
         for (TrimQuery query : question.queries()) {
             if (held(query.partitionId(), query.number()) instanceof Partition piece
                     && piece.piece().sealed()
-                    && piece.nextOffset() == query.endOffset()) {
+                    && piece.nextOffset() == query.endOffset()
+                    && catalog.topicOfPartition(piece.id()) instanceof Topic topic) {
                 var limits = new RetentionLimits(query.maxAgeMillis(), query.keptBytes());
-                searches.add(
-                        new Search(query, piece, TrimPoint.by(journal.replica(), piece, query.offset(), limits, now)));
+                TrimPoint point = TrimPoint.by(journal.replica(), piece, query.offset(), limits, now);
+                searches.add(topic.tenant(), query, asker, () -> search(query, piece, point, now));
             }
         }
-        if (!searches.isEmpty()) {
-            maintenance.offer(List.of(this, question.asker()), () -> {
-                var answer = new TrimsLocated(question.asker(), question.askedAtMillis(), search(searches, now));
-                engine.execute(() -> network.send(from, answer));
-            });
-        }
+        searches.start();
     }
 
-    /** Blocks on the disk. */
-    private List<TrimLocation> search(List<Search> searches, long nowMillis) {
-        List<TrimLocation> found = new ArrayList<>();
-        for (Search search : searches) {
-            try {
-                Payload.Trim trim = search.point().locate(journal.replica());
-                if (journal.replica().state().partition(trim.partitionId()) == search.piece()) {
-                    found.add(new TrimLocation(
-                            search.query(),
-                            trim.startOffset(),
-                            search.point().everything().bytesBefore() - trim.bytesBefore(),
-                            nowMillis - trim.oldestMillis(),
-                            trim.startEpoch()));
-                }
-            } catch (IOException damaged) {
-                // The store has reported it for repair, and the question will come again.
-            }
+    private @Nullable TrimLocation search(TrimQuery query, Partition piece, TrimPoint point, long nowMillis)
+            throws IOException {
+        Payload.Trim trim = point.locate(journal.replica());
+        if (journal.replica().state().partition(trim.partitionId()) != piece) {
+            return null;
         }
-        return found;
+        return new TrimLocation(
+                query,
+                trim.startOffset(),
+                point.everything().bytesBefore() - trim.bytesBefore(),
+                nowMillis - trim.oldestMillis(),
+                trim.startEpoch());
     }
 
     void free(int from, FreePieces request, ControlLog log) {

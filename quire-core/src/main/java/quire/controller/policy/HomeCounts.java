@@ -108,12 +108,17 @@ final class HomeCounts {
         return !takers.isEmpty() && (stranded() > 0 || leaders.stream().anyMatch(from -> shouldGive(from, 1)));
     }
 
+    boolean hasBetterHome(int journal, int partitions) {
+        Leader from = byJournal.get(journal);
+        return !takers.isEmpty() && (from == null || (counts[journal] > mean && shouldGive(from, partitions)));
+    }
+
     /** Finds some partitions a better home, if there is one, and counts them there. */
     OptionalInt rehome(int journal, int partitions) {
-        Leader from = byJournal.get(journal);
-        if (takers.isEmpty() || (from != null && !(counts[journal] > mean && shouldGive(from, partitions)))) {
+        if (!hasBetterHome(journal, partitions)) {
             return OptionalInt.empty();
         }
+        Leader from = byJournal.get(journal);
         Leader to = emptiest();
         int target = Collections.min(to.targets, Comparator.comparingInt(row -> counts[row.id()]))
                 .id();

@@ -19,7 +19,7 @@ final class HotPartitionPlanner {
     /** In shares, as are the next. */
     private static final double TOLERATED = 1.08;
 
-    /** A node that leads less than this may take from any that has more than its share. */
+    /** A node that leads, or holds, less than this may take from any that has more than its share. */
     private static final double IDLE = 0.75;
 
     /** For which a move must have been worth making. One that is worth it many times over needn't wait as long. */
@@ -99,10 +99,15 @@ final class HotPartitionPlanner {
             return List.of();
         }
         JournalRow coolest = coolest(targets, loads);
+        List<JournalRow> underused = targets.stream()
+                .filter(row -> row.replicas().stream().anyMatch(node -> loads.held(node) < IDLE))
+                .toList();
         List<Located> movable = new ArrayList<>();
         for (Located one : hot) {
             JournalRow from = topology.journal(one.journal());
-            double worth = mayMove(one, from) && mayRelieve.test(from) ? worth(one, from, coolest, loads) : 0;
+            double worth = mayMove(one, from) && mayRelieve.test(from)
+                    ? worth(one, from, targetFor(one, from, coolest, underused, loads), loads)
+                    : 0;
             if (worth > 1) {
                 long id = one.partition().partitionId();
                 int seconds = (int) Math.min(worth, MOST_URGENCY);
@@ -118,7 +123,7 @@ final class HotPartitionPlanner {
         }
         List<Choice> choices = new ArrayList<>();
         while (choices.size() < MOST_MOVES_PER_SECOND
-                && best(movable, coolest(targets, loads), loads, topology) instanceof Choice choice) {
+                && best(movable, coolest(targets, loads), underused, loads, topology) instanceof Choice choice) {
             movable.remove(choice.partition());
             loads.add(choice.partition().journal(), -choice.partition().cost());
             loads.add(choice.to(), choice.partition().cost());
@@ -131,14 +136,34 @@ final class HotPartitionPlanner {
         return from.kind() == JournalKind.HOT && one.rested() && one.partition().pieces() < MOST_PIECES_TO_BALANCE;
     }
 
-    private static @Nullable Choice best(List<Located> movable, JournalRow to, NodeLoads loads, Topology topology) {
+    private static @Nullable Choice best(
+            List<Located> movable, JournalRow coolest, List<JournalRow> underused, NodeLoads loads, Topology topology) {
         Choice best = null;
         double bestGain = 0;
         for (Located one : movable) {
-            double worth = worth(one, topology.journal(one.journal()), to, loads);
+            JournalRow from = topology.journal(one.journal());
+            JournalRow to = targetFor(one, from, coolest, underused, loads);
+            double worth = worth(one, from, to, loads);
             if (worth > 1 && worth * one.cost() > bestGain) {
                 best = new Choice(one, to.id());
                 bestGain = worth * one.cost();
+            }
+        }
+        return best;
+    }
+
+    /**
+     * The neighbours of a node that has been emptied are left with few journals to follow. Those are seldom the coolest, since
+     * their leaders have enough, but such a leader's own partitions can go there and spare its other followers.
+     */
+    private static JournalRow targetFor(
+            Located one, JournalRow from, JournalRow coolest, List<JournalRow> underused, NodeLoads loads) {
+        JournalRow best = coolest;
+        for (JournalRow row : underused) {
+            if (row.preferredLeader() == from.preferredLeader()
+                    && from.replicas().stream().anyMatch(node -> !row.replicas().contains(node) && loads.held(node) > 1)
+                    && worth(one, from, row, loads) > worth(one, from, best, loads)) {
+                best = row;
             }
         }
         return best;

@@ -13,6 +13,7 @@ import quire.model.JournalKind;
 import quire.model.Route;
 import quire.model.Ticks;
 import quire.model.Topology;
+import quire.protocol.NodeReport;
 import quire.protocol.NodeReport.CooledPartition;
 import quire.protocol.NodeReport.HotPartition;
 import quire.protocol.NodeReport.Load;
@@ -44,19 +45,28 @@ final class LoadReports {
     private final Catalog catalog;
     private final Map<Integer, Load> byJournal = new TreeMap<>();
     private final Map<Long, Requested> requested = new HashMap<>();
+    private Map<Integer, Long> backlogBytes = new HashMap<>();
     private long tick;
 
     LoadReports(Catalog catalog) {
         this.catalog = catalog;
     }
 
-    void report(int node, List<Load> loads, Topology topology) {
-        for (Load load : loads) {
+    void report(int node, NodeReport report, Topology topology) {
+        backlogBytes.merge(node, report.backlogBytes(), Long::sum);
+        for (Load load : report.loads()) {
             if (load.journal() < topology.journals().size()
                     && topology.journal(load.journal()).leader() == node) {
                 byJournal.put(load.journal(), load);
             }
         }
+    }
+
+    /** By node, since the last call. */
+    Map<Integer, Long> takeBacklogBytes() {
+        Map<Integer, Long> taken = backlogBytes;
+        backlogBytes = new HashMap<>();
+        return taken;
     }
 
     void tick() {

@@ -48,6 +48,7 @@ public final class MovePolicy implements BalancingPolicy {
     private final PartitionMover mover;
     private final LoadReports reports;
     private final HotPartitionPlanner planner = new HotPartitionPlanner();
+    private final HomeReturns returns = new HomeReturns();
     private final SlowNodeDetector slowNodes;
     private final TenantRehomer rehomer;
 
@@ -70,7 +71,7 @@ public final class MovePolicy implements BalancingPolicy {
 
     @Override
     public void report(int node, NodeReport report) {
-        reports.report(node, report.loads(), state.topology());
+        reports.report(node, report, state.topology());
         slowNodes.report(node, report);
         if (report.awaitsHandoffs()) {
             handoffsAwaitedTick = tick;
@@ -105,15 +106,11 @@ public final class MovePolicy implements BalancingPolicy {
                 .orElse(0);
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
-        hot = hot.stream()
-                .filter(one -> oversized.contains(one.partition().partitionId()) && isOversized(one, loads))
-                .toList();
-        oversized.retainAll(
-                hot.stream().map(one -> one.partition().partitionId()).collect(Collectors.toSet()));
-        Set<Integer> swamped = hot.stream()
-                .flatMap(one -> topology.journal(one.journal()).replicas().stream())
-                .collect(Collectors.toSet());
-        slowNodes.review(topology, loads::carriedBy, swamped::contains);
+        oversized.retainAll(hot.stream()
+                .filter(loads::isOversized)
+                .map(one -> one.partition().partitionId())
+                .collect(Collectors.toSet()));
+        slowNodes.review(topology, new NodeTraffic(topology, reports, hot, loads, oversized));
     }
 
     @Override
@@ -133,26 +130,29 @@ public final class MovePolicy implements BalancingPolicy {
 
     private void sendHome(Topology topology) {
         keptUntil.values().removeIf(until -> until <= tick);
+        returns.forgetOld(tick);
         List<Move> homeward = new ArrayList<>();
         for (Route route : reports.cooledPartitions()) {
+            int home = Siblings.homeOf(route, state.catalog()).orElse(route.home());
             if (!keptUntil.containsKey(route.partitionId())
-                    && mover.canReceive(topology.journal(route.home()), topology)) {
-                homeward.add(Move.of(route, route.home()));
+                    && mover.canReceive(topology.journal(home), topology)
+                    && returns.admit(route, tick)) {
+                homeward.add(Move.of(route, home));
             }
         }
         mover.request(homeward);
     }
 
     private void choosePreferredLeaders(PendingCommit pending, boolean calm) {
-        boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotLead(node.id()));
         for (JournalKind kind : JournalKind.values()) {
+            boolean anySlow = pending.nodes().stream().anyMatch(node -> mustNotLead(node.id(), kind));
             var leaders = new PreferredLeaderBalancer(
                     pending,
                     kind,
                     id -> pending.topology().node(id) instanceof NodeInfo node
                             && detector.isTrusted(node)
-                            && !mustNotLead(id));
-            leaders.takeAllFrom(this::mustNotLead);
+                            && !mustNotLead(id, kind));
+            leaders.takeAllFrom(node -> mustNotLead(node, kind));
             // What a slow or absent node has left to its neighbours isn't spread further, since it may take it back.
             if (calm && !anySlow && pending.nodes().stream().noneMatch(this::isAway)) {
                 leaders.evenOut();
@@ -164,8 +164,9 @@ public final class MovePolicy implements BalancingPolicy {
         return !node.takesWork() && node.duty() != NodeInfo.Duty.DECOMMISSION && !detector.isGoneForGood(node);
     }
 
-    private boolean mustNotLead(int node) {
-        return slowNodes.relief(node) >= SlowNodeDetector.NO_LEADERSHIP;
+    private boolean mustNotLead(int node, JournalKind kind) {
+        return slowNodes.relief(node)
+                >= (kind == JournalKind.HOT ? SlowNodeDetector.NO_HOT_LOAD : SlowNodeDetector.NO_LEADERSHIP);
     }
 
     private void evacuate(List<JournalRow> targets, Topology topology) {
@@ -181,7 +182,7 @@ public final class MovePolicy implements BalancingPolicy {
         List<Located> hot = reports.hotPartitions();
         NodeLoads loads = loads(hot, topology);
         List<Located> untried = hot.stream()
-                .filter(one -> isOversized(one, loads)
+                .filter(one -> loads.isOversized(one)
                         && !oversized.contains(one.partition().partitionId()))
                 .toList();
         List<JournalRow> prompt =
@@ -209,7 +210,7 @@ public final class MovePolicy implements BalancingPolicy {
                 return 2;
             }
         }
-        return slowNodes.relief(row) >= SlowNodeDetector.NO_LEADERSHIP ? 1 : 0;
+        return slowNodes.relief(row) >= SlowNodeDetector.NO_HOT_LOAD ? 1 : 0;
     }
 
     private void rehome(Topology topology) {
@@ -220,7 +221,7 @@ public final class MovePolicy implements BalancingPolicy {
         boolean mayAbandon = 2 * quiet.stream().filter(this::hasHopelessNode).count() <= quiet.size();
         HomeCounts homes = new HomeCounts(
                 topology,
-                state.catalog()::partitionsWithHome,
+                rehomer.partitionsByHome(),
                 row -> mayAbandon && hasHopelessNode(row),
                 row -> mover.canReceive(row, topology) && slowNodes.relief(row) < SlowNodeDetector.NO_LEADERSHIP);
         mover.request(rehomer.step(homes, quiet.size(), tick - handoffsAwaitedTick > PING_GAP_TICKS));
@@ -235,9 +236,7 @@ public final class MovePolicy implements BalancingPolicy {
         for (Choice choice : choices) {
             NodeReport.HotPartition partition = choice.partition().partition();
             JournalRow from = topology.journal(choice.partition().journal());
-            if (from.kind() == JournalKind.HOT
-                    && slowNodes.relief(from) > 0
-                    && isOversized(choice.partition(), loads)) {
+            if (from.kind() == JournalKind.HOT && slowNodes.relief(from) > 0 && loads.isOversized(choice.partition())) {
                 oversized.add(partition.partitionId());
             }
             reports.requested(partition, choice.to());
@@ -247,10 +246,6 @@ public final class MovePolicy implements BalancingPolicy {
             LOG.info("Moving {} partitions to hot journals, {}", moves.size(), reason);
         }
         mover.request(moves);
-    }
-
-    private static boolean isOversized(Located partition, NodeLoads loads) {
-        return loads.shareOf(partition.cost()) >= 1;
     }
 
     private NodeLoads loads(List<Located> hot, Topology topology) {
@@ -270,7 +265,9 @@ public final class MovePolicy implements BalancingPolicy {
                 .filter(row -> row.leader() == node)
                 .mapToDouble(this::weightOf)
                 .sum();
-        return mustNotLead(node) ? Double.MAX_VALUE : (led + weightOf(journal)) / (1 - slowNodes.handicap(node));
+        return mustNotLead(node, journal.kind())
+                ? Double.MAX_VALUE
+                : (led + weightOf(journal)) / (1 - slowNodes.handicap(node));
     }
 
     @Override

@@ -48,6 +48,11 @@ final class NodeLoads {
         return cost / mean;
     }
 
+    /** Whether it is a node's share or more by itself. */
+    boolean isOversized(Located partition) {
+        return shareOf(partition.cost()) >= 1;
+    }
+
     /** The greater of what it leads and holds, with no handicap. */
     double carriedBy(int node) {
         return Math.max(shareOf(led.get(node)), shareOf(held.get(node)) / JournalRow.COPIES);
@@ -80,7 +85,7 @@ final class NodeLoads {
         return shareOf(led.get(node)) + handicap.applyAsDouble(node);
     }
 
-    private double held(int node) {
+    double held(int node) {
         return shareOf(held.get(node)) / JournalRow.COPIES + handicap.applyAsDouble(node) / 2;
     }
 }

@@ -15,24 +15,43 @@ final class RelativeLatency {
     private static final double LATEST = 4;
 
     private static final double SMOOTHING = 0.15;
+    private static final double ABOUT = 1.5;
 
     private double ratio = 1;
     private int lateSeconds;
+    private double latest = 1;
     private double micros;
     private double peersMicros;
+    private double borneCost;
 
-    /** Called once a second. Returns true each time that it has been late for another {@link #LASTING_SECONDS}. */
-    boolean observe(double ownMicros, double othersMicros) {
+    /**
+     * Called once a second. Returns true each time that it has been late for another {@link #LASTING_SECONDS}.
+     *
+     * @param cost of the load that {@link #hasBorne} may be asked about
+     */
+    boolean observe(double ownMicros, double othersMicros, long cost) {
         micros += SMOOTHING * (ownMicros - micros);
         peersMicros += SMOOTHING * (othersMicros - peersMicros);
-        double latest = Math.min(LATEST, (ownMicros + NEGLIGIBLE_MICROS) / (othersMicros + NEGLIGIBLE_MICROS));
+        latest = Math.min(LATEST, (ownMicros + NEGLIGIBLE_MICROS) / (othersMicros + NEGLIGIBLE_MICROS));
         ratio += SMOOTHING * (latest - ratio);
+        if (isOnTime() && !wasLateJustNow()) {
+            borneCost += SMOOTHING * (cost - borneCost);
+        }
         lateSeconds = isLate() ? lateSeconds + 1 : Math.max(0, lateSeconds - 1);
         if (lateSeconds < LASTING_SECONDS) {
             return false;
         }
         lateSeconds = 0;
         return true;
+    }
+
+    /** Whether it carried about this much when it was last on time. If not, the lateness came with the load. */
+    boolean hasBorne(long cost) {
+        return cost <= ABOUT * borneCost;
+    }
+
+    boolean wasLateJustNow() {
+        return latest > LATE;
     }
 
     boolean isLate() {

@@ -5,11 +5,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.function.IntToDoubleFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.membership.FailureDetector;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Topology;
@@ -25,9 +24,9 @@ import quire.protocol.NodeReport.Delay;
  * a cluster that is saturated throughout delays both alike, and so shows nothing. Late commits as a leader, and falling out
  * of in-sync sets, have other possible causes, and earn only the first step.
  *
- * <p>Relief comes in steps while it stays late. Those that disturb quiet tenants are only for a node that carries no more
- * than its share, so nobody's traffic brings them about. Relief is taken back far more slowly, since a node that has been
- * relieved always looks well.
+ * <p>Relief comes in steps while it stays late. Those that disturb quiet tenants are only for a node that is still late
+ * once it carries no bulk traffic, since a fair share of that may fill a link or a disk too. Relief is taken back far more
+ * slowly, since a node that has been relieved always looks well.
  */
 final class SlowNodeDetector {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -35,17 +34,17 @@ final class SlowNodeDetector {
     /** The steps, whose numbers travel in pings. At the first a node gets fewer hot partitions. */
     static final int LESS_LOAD = 1;
 
-    /** It leads no journal, and hot partitions leave those that it follows. */
-    static final int NO_LEADERSHIP = 2;
+    /** It leads no hot journal, and hot partitions leave those that it follows. */
+    static final int NO_HOT_LOAD = 2;
 
-    /** Quiet partitions leave them too. */
-    static final int NO_PARTITIONS = 3;
+    /** It leads no journal at all. */
+    static final int NO_LEADERSHIP = 3;
 
-    /** In shares. A node that carries more may be late because of that alone. */
-    private static final double FAIR_LOAD = 1.25;
+    /** Quiet partitions leave its journals too. */
+    static final int NO_PARTITIONS = 4;
 
-    /** One that carries less has nothing to gain from the first step. */
-    private static final double LITTLE_LOAD = 0.25;
+    /** Longer than the queues that bulk traffic leaves behind take to drain. */
+    private static final int CONFIRMING_SECONDS = 5;
 
     /** The last step costs thousands of partitions a piece each, so it takes this many more spells of lateness. */
     private static final int SPELLS_BEFORE_LAST_STEP = 4;
@@ -78,6 +77,7 @@ final class SlowNodeDetector {
         boolean lastStepWasBack;
         boolean hasCaughtUp;
         int secondsBehind;
+        int secondsLateWithoutBulk;
 
         /** In seconds. Lateness outlasts the load that caused it. */
         int overloadFadesIn;
@@ -86,15 +86,14 @@ final class SlowNodeDetector {
             this.node = node;
             this.step = step;
         }
-
-        /** A partition that fills a node would make any other a little late too. */
-        boolean isExplainedByLoad(RelativeLatency latency) {
-            return overloadFadesIn > 0 && !latency.isVeryLate();
-        }
     }
 
     /** @param withPassingWork the nodes that lead for an absent one, or are copying a journal */
-    private record Circumstances(Set<Integer> withPassingWork, Set<Integer> withLateFollower, Set<Integer> behind) {}
+    private record Circumstances(
+            Set<Integer> withPassingWork,
+            Set<Integer> withLateFollower,
+            Set<Integer> behind,
+            Set<Integer> behindOnBulk) {}
 
     private final FailureDetector detector;
     private final Map<Integer, Verdict> verdicts = new TreeMap<>();
@@ -111,13 +110,8 @@ final class SlowNodeDetector {
         commits.merge(node, report.commits(), Commits::plus);
     }
 
-    /**
-     * Called once a second.
-     *
-     * @param shares of the load that each node carries
-     * @param swamped the nodes of a partition that has been too much for others too. Relief would only pass it round.
-     */
-    void review(Topology topology, IntToDoubleFunction shares, IntPredicate swamped) {
+    /** Called once a second. */
+    void review(Topology topology, NodeTraffic traffic) {
         verdicts.keySet().retainAll(topology.nodes().keySet());
         delays.values().removeIf(delay -> delay.entries() < LEAST_SAMPLES);
         commits.values().removeIf(some -> some.batches() < LEAST_SAMPLES);
@@ -127,24 +121,30 @@ final class SlowNodeDetector {
                 .toArray();
         Circumstances now = circumstances(topology);
         for (Verdict verdict : verdicts.values()) {
-            verdict.overloadFadesIn = shares.applyAsDouble(verdict.node) > FAIR_LOAD
+            verdict.overloadFadesIn = traffic.isOverloaded(verdict.node)
                     ? RelativeLatency.LASTING_SECONDS
                     : Math.max(0, verdict.overloadFadesIn - 1);
             if (!topology.takesWork(verdict.node)
                     || detector.startedWithin(verdict.node, WARM_UP_SECONDS)
                     || now.withPassingWork().contains(verdict.node)
-                    || (swamped.test(verdict.node) && shares.applyAsDouble(verdict.node) > FAIR_LOAD)) {
+                    || traffic.isSwamped(verdict.node)) {
                 verdict.asFollower.forget();
                 verdict.asLeader.forget();
                 verdict.hasCaughtUp = false;
                 verdict.secondsBehind = 0;
+                verdict.secondsLateWithoutBulk = 0;
                 continue;
             }
-            judgeAsFollower(verdict, shares.applyAsDouble(verdict.node));
+            if (delays.get(verdict.node) instanceof Delay delay) {
+                boolean carriesBulk =
+                        traffic.carriesBulk(verdict.node) || now.behindOnBulk().contains(verdict.node);
+                judgeAsFollower(verdict, delay, traffic, carriesBulk);
+            }
+            noteRecovery(verdict, delays.containsKey(verdict.node));
             judgeAsMember(verdict, now.behind().contains(verdict.node));
             if (commits.get(verdict.node) instanceof Commits own
                     && !now.withLateFollower().contains(verdict.node)) {
-                judgeAsLeader(verdict, own.meanMicros(), means[means.length / 2]);
+                judgeAsLeader(verdict, own.meanMicros(), means[means.length / 2], traffic);
             }
         }
         delays.clear();
@@ -152,7 +152,7 @@ final class SlowNodeDetector {
     }
 
     private Circumstances circumstances(Topology topology) {
-        var now = new Circumstances(new HashSet<>(), new HashSet<>(), new HashSet<>());
+        var now = new Circumstances(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
         for (JournalRow row : topology.journals()) {
             if (row.leader() != row.preferredLeader()) {
                 now.withPassingWork().add(row.leader());
@@ -168,33 +168,67 @@ final class SlowNodeDetector {
                         && !row.isMoving()
                         && !(row.memberOn(node) instanceof Member member && topology.isRunning(member))) {
                     now.behind().add(node);
+                    if (row.kind() == JournalKind.HOT) {
+                        now.behindOnBulk().add(node);
+                    }
                 }
             }
         }
         return now;
     }
 
-    private void judgeAsFollower(Verdict verdict, double shares) {
-        Delay delay = delays.get(verdict.node);
-        if (delay != null
-                && verdict.asFollower.observe(
-                        (double) delay.micros() / delay.entries(), (double) delay.rivalMicros() / delay.entries())
-                && !verdict.isExplainedByLoad(verdict.asFollower)) {
-            boolean mayBeLoad = verdict.overloadFadesIn > 0 || (verdict.step == 0 && shares > LITTLE_LOAD);
-            int next = mayBeLoad ? LESS_LOAD : NO_LEADERSHIP;
-            if (!mayBeLoad && verdict.step == NO_LEADERSHIP && ++verdict.lateSpells == SPELLS_BEFORE_LAST_STEP) {
+    private void judgeAsFollower(Verdict verdict, Delay delay, NodeTraffic traffic, boolean carriesBulk) {
+        RelativeLatency latency = verdict.asFollower;
+        boolean hasLasted = latency.observe(
+                (double) delay.micros() / delay.entries(),
+                (double) delay.rivalMicros() / delay.entries(),
+                traffic.oversizedCost(verdict.node));
+        verdict.secondsLateWithoutBulk = carriesBulk || verdict.overloadFadesIn > 0
+                ? 0
+                : Math.clamp(
+                        verdict.secondsLateWithoutBulk + (latency.wasLateJustNow() ? 1 : -1),
+                        0,
+                        2 * CONFIRMING_SECONDS);
+        boolean isConfirmed = latency.isLate() && verdict.secondsLateWithoutBulk >= CONFIRMING_SECONDS;
+        if (hasLasted && !isExplainedByLoad(verdict, latency, traffic)) {
+            boolean mayBeLoad = verdict.overloadFadesIn > 0 || (verdict.step == 0 && !traffic.hasLittle(verdict.node));
+            int next = mayBeLoad ? LESS_LOAD : NO_HOT_LOAD;
+            if (isConfirmed && verdict.step == NO_LEADERSHIP && ++verdict.lateSpells == SPELLS_BEFORE_LAST_STEP) {
                 next = NO_PARTITIONS;
             }
-            relieve(verdict, next, MOST_RELIEVED, "keeps acknowledging late as a follower, " + verdict.asFollower);
+            relieve(verdict, next, MOST_RELIEVED, "keeps acknowledging late as a follower, " + latency);
         }
+        if (isConfirmed && verdict.step == NO_HOT_LOAD) {
+            step(verdict, NO_LEADERSHIP, "is late even without bulk traffic, " + latency);
+        }
+    }
+
+    private boolean isExplainedByLoad(Verdict verdict, RelativeLatency latency, NodeTraffic traffic) {
+        // A partition that fills a node would make any other a little late too.
+        if (verdict.overloadFadesIn > 0 && !latency.isVeryLate()) {
+            return true;
+        }
+        // Nothing says that another path is wider, unless this one used to be, or the other follower keeps up.
+        return !latency.hasBorne(traffic.oversizedCost(verdict.node))
+                && traffic.oversizedJournals(verdict.node).stream()
+                        .anyMatch(row -> row.leader() == verdict.node
+                                || row.replicasBut(row.leader()).stream().noneMatch(this::isOnTime));
+    }
+
+    private boolean isOnTime(int node) {
+        return verdicts.get(node) instanceof Verdict verdict && verdict.asFollower.isOnTime();
+    }
+
+    private static void noteRecovery(Verdict verdict, boolean wasMeasured) {
         // With all its partitions gone a node isn't measured at all, so no news must count as good news.
-        if (delay != null && verdict.asFollower.isLate()) {
+        if (wasMeasured && verdict.asFollower.isLate()) {
             verdict.onTimeSeconds = 0;
         } else if (verdict.step > 0
-                && (delay == null || verdict.asFollower.isOnTime())
+                && (!wasMeasured || verdict.asFollower.isOnTime())
                 && ++verdict.onTimeSeconds >= verdict.recoverySeconds) {
             verdict.asFollower.forget();
-            step(verdict, verdict.step - 1, "has kept up for " + verdict.recoverySeconds + " s");
+            int back = verdict.step == NO_LEADERSHIP ? LESS_LOAD : verdict.step - 1;
+            step(verdict, back, "has kept up for " + verdict.recoverySeconds + " s");
         }
     }
 
@@ -208,10 +242,11 @@ final class SlowNodeDetector {
         }
     }
 
-    private void judgeAsLeader(Verdict verdict, double micros, double medianMicros) {
+    private void judgeAsLeader(Verdict verdict, double micros, double medianMicros, NodeTraffic traffic) {
         if (medianMicros > SATURATED_MICROS) {
             verdict.asLeader.forget();
-        } else if (verdict.asLeader.observe(micros, medianMicros) && !verdict.isExplainedByLoad(verdict.asLeader)) {
+        } else if (verdict.asLeader.observe(micros, medianMicros, traffic.oversizedCost(verdict.node))
+                && !isExplainedByLoad(verdict, verdict.asLeader, traffic)) {
             String reason = "keeps committing late as a leader, " + verdict.asLeader;
             relieve(verdict, LESS_LOAD, MOST_RELIEVED_ON_SUSPICION, reason);
         }
@@ -239,7 +274,7 @@ final class SlowNodeDetector {
                 "Node {} {}. Its share is now {}% of hot partitions, {}% of leadership and {}% of quiet partitions",
                 verdict.node,
                 reason,
-                step >= NO_LEADERSHIP ? 0 : step == LESS_LOAD ? 40 : 100,
+                step >= NO_HOT_LOAD ? 0 : step == LESS_LOAD ? 40 : 100,
                 step >= NO_LEADERSHIP ? 0 : 100,
                 step >= NO_PARTITIONS ? 0 : 100);
     }

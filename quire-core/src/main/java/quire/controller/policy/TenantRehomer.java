@@ -1,7 +1,11 @@
 package quire.controller.policy;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +38,13 @@ final class TenantRehomer {
 
     private final Catalog catalog;
     private final List<Move> batch = new ArrayList<>();
+
+    /** The new homes of partitions that were away when their tenants moved, and will follow their {@link Siblings}. */
+    private final Map<Long, Integer> toFollow = new HashMap<>();
+
+    /** One of each tenant that the last round had to leave, since a whole topic of its was away. */
+    private final List<Long> passedOver = new ArrayList<>();
+
     private int batchSteps;
     private int journals = -1;
     private boolean hasGrown;
@@ -44,6 +55,23 @@ final class TenantRehomer {
 
     TenantRehomer(Catalog catalog) {
         this.catalog = catalog;
+    }
+
+    /** Gives how many partitions each journal is home to, or will be once they are back. */
+    IntUnaryOperator partitionsByHome() {
+        var corrections = new Int2IntOpenHashMap();
+        toFollow.keySet().removeIf(id -> !isAway(id));
+        toFollow.forEach((id, to) -> {
+            if (catalog.routeOf(id) instanceof Route route) {
+                corrections.addTo(route.home(), -1);
+                corrections.addTo(to, 1);
+            }
+        });
+        return journal -> catalog.partitionsWithHome(journal) + corrections.get(journal);
+    }
+
+    private boolean isAway(long partitionId) {
+        return catalog.routeOf(partitionId) instanceof Route route && route.journal() != route.home();
     }
 
     /**
@@ -82,7 +110,12 @@ final class TenantRehomer {
         if (!homes.isUneven()) {
             // New journals can't receive at once.
             hasGrown &= homes.isAnyUnfit();
+            passedOver.clear();
             return false;
+        }
+        if (!passedOver.isEmpty()
+                && 2 * passedOver.stream().filter(this::isAway).count() <= passedOver.size()) {
+            return true;
         }
         if (futile != null
                 && homes.targetCount() <= futile.targets()
@@ -97,6 +130,7 @@ final class TenantRehomer {
         LOG.info("Looking for quiet tenants that should have new homes");
         scan = new TenantScan(catalog, Math.clamp((int) homes.meanPerJournal() / 2, LEAST_GROUP_LIMIT, BATCH / 2));
         moved = 0;
+        passedOver.clear();
     }
 
     private void advance(TenantScan tenants, HomeCounts homes) {
@@ -111,15 +145,37 @@ final class TenantRehomer {
         }
         tenants.allow(SCANNED_PER_STEP);
         while (batch.size() < BATCH && tenants.next() instanceof List<Route> group) {
-            // One that is away in a hot journal would come back to an empty home.
-            if (group.stream().allMatch(route -> route.journal() == route.home())) {
-                homes.rehome(group.getFirst().home(), group.size())
-                        .ifPresent(to -> group.forEach(route -> batch.add(Move.of(route, to))));
-            }
+            rehome(group, homes);
         }
         moved += batch.size();
         if (!batch.isEmpty()) {
             batchSteps = 0;
+        }
+    }
+
+    private void rehome(List<Route> group, HomeCounts homes) {
+        List<Route> members = group.stream()
+                .filter(route -> route.journal() == route.home() || !toFollow.containsKey(route.partitionId()))
+                .toList();
+        for (Route route : members) {
+            // It would come back to an empty home.
+            if (route.journal() != route.home()
+                    && Siblings.homeOf(route, catalog).orElse(-1) != route.home()) {
+                if (homes.hasBetterHome(route.home(), members.size())) {
+                    passedOver.add(route.partitionId());
+                }
+                return;
+            }
+        }
+        if (!members.isEmpty()) {
+            homes.rehome(members.getFirst().home(), members.size())
+                    .ifPresent(to -> members.forEach(route -> {
+                        if (route.journal() == route.home()) {
+                            batch.add(Move.of(route, to));
+                        } else {
+                            toFollow.put(route.partitionId(), to);
+                        }
+                    }));
         }
     }
 }

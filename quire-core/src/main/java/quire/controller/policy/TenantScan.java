@@ -14,7 +14,7 @@ import quire.model.Topic;
 
 /** One pass over the catalog, a little at a time, giving the partitions of one tenant that share a home together. */
 final class TenantScan {
-    private static final int SMALL_TOPIC = 8;
+    static final int SMALL_TOPIC = 8;
 
     private final Catalog catalog;
     private final int largestGroup;

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
@@ -38,9 +40,8 @@ public record LogAdmin(Directory directory) {
                         ApiKeys.DESCRIBE_LOG_DIRS,
                         DescribeLogDirsRequestData.class,
                         MAX_FRAME_BYTES,
-                        (context, request) -> directory.whenCurrent(
-                                () -> new LogAdmin(directory.seenBy(context.caller())).sizes(request),
-                                context.executor())));
+                        (context, request) ->
+                                new LogAdmin(directory.seenBy(context.caller())).sizes(request, context.executor())));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
@@ -104,29 +105,46 @@ public record LogAdmin(Directory directory) {
                 .thenApply(outcome -> outcome == Outcome.OK ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
+    /** A partition that is between two pieces has no size yet, so the answer waits a moment for those that are coming here. */
+    private CompletableFuture<DescribeLogDirsResponseData> sizes(
+            DescribeLogDirsRequestData request, Executor executor) {
+        List<Directory.Question> arriving = new ArrayList<>();
+        return directory
+                .whenCurrent(() -> sizesNow(request, arriving::add), executor)
+                .thenCompose(sizes -> arriving.isEmpty()
+                        ? CompletableFuture.completedFuture(sizes)
+                        : directory.awaitArrivals(arriving, executor).thenApply(_ -> sizesNow(request, _ -> {})));
+    }
+
     /** Lists the partitions that this node leads, so a sum over all nodes counts each message once. */
-    private DescribeLogDirsResponseData sizes(DescribeLogDirsRequestData request) {
+    private DescribeLogDirsResponseData sizesNow(
+            DescribeLogDirsRequestData request, Consumer<Directory.Question> arriving) {
         var folder = new DescribeLogDirsResult().setLogDir(LOG_DIR);
         if (request.topics() == null) {
             directory
                     .topics()
-                    .forEach(topic -> addSizes(topic.name(), IntStream.range(0, topic.partitionCount()), folder));
+                    .forEach(topic ->
+                            addSizes(topic.name(), IntStream.range(0, topic.partitionCount()), folder, arriving));
         } else {
             request.topics()
-                    .forEach(topic ->
-                            addSizes(topic.topic(), topic.partitions().stream().mapToInt(Integer::intValue), folder));
+                    .forEach(topic -> addSizes(
+                            topic.topic(), topic.partitions().stream().mapToInt(Integer::intValue), folder, arriving));
         }
         return new DescribeLogDirsResponseData().setResults(List.of(folder));
     }
 
-    private void addSizes(String topic, IntStream indexes, DescribeLogDirsResult folder) {
+    private void addSizes(
+            String topic, IntStream indexes, DescribeLogDirsResult folder, Consumer<Directory.Question> arriving) {
         var sizes = new DescribeLogDirsTopic().setName(topic);
         indexes.forEach(index -> {
-            if (directory.locate(PartitionRef.named(topic, index), Directory.NO_EPOCH) instanceof Location.Here here) {
+            var question = new Directory.Question(PartitionRef.named(topic, index), Directory.NO_EPOCH);
+            if (directory.locate(question.partition(), Directory.NO_EPOCH) instanceof Location.Here here) {
                 sizes.partitions()
                         .add(new DescribeLogDirsPartition()
                                 .setPartitionIndex(index)
                                 .setPartitionSize(here.journal().retainedBytes(here.pieceId())));
+            } else if (directory.routeIfExpectedHere(question.partition(), Directory.NO_EPOCH) != null) {
+                arriving.accept(question);
             }
         });
         if (!sizes.partitions().isEmpty()) {

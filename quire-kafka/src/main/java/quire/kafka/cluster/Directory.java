@@ -236,6 +236,13 @@ public final class Directory {
                 .thenCompose(_ -> makeCertain(questions, locateAll(questions, false), executor));
     }
 
+    /** Completes once those that are about to be served here are, or after {@link #EARLY_MILLIS}. */
+    public CompletableFuture<Void> awaitArrivals(List<Question> questions, Executor executor) {
+        return questions.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : arrivals.await(questions, this::isEarly, executor);
+    }
+
     private boolean isEarly(Question question) {
         return locate(question.partition(), question.leaderEpoch()).equals(NOT_LEADER)
                 && routeIfExpectedHere(question.partition(), question.leaderEpoch()) != null;

@@ -181,6 +181,7 @@ final class ProduceCall {
         } else {
             exchange.allowance().chargeWrite(topic, batch.length);
             write.batch = null;
+            write.topic = topic;
             unfinished.incrementAndGet();
             directory.broker().append(topic, write.partition.index(), batch, Broker.ANY_OFFSET, write);
         }
@@ -202,6 +203,11 @@ final class ProduceCall {
     private void holdOthersBack() {
         holdingOthers = true;
         exchange.holdOthersBack();
+    }
+
+    /** On the engine's thread. */
+    void chargeSearch(Topic topic, long bytes) {
+        exchange.loop().execute(() -> exchange.allowance().chargeDuplicateSearch(topic, bytes));
     }
 
     /** On the engine's thread. */

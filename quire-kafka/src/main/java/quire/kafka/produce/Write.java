@@ -17,6 +17,7 @@ import quire.kafka.batch.BatchValidator;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.PartitionRef;
 import quire.model.NodeInfo;
+import quire.model.Topic;
 
 /** One partition's batch in a Produce request, and its part of the reply. */
 final class Write implements Consumer<AppendResult> {
@@ -27,6 +28,10 @@ final class Write implements Consumer<AppendResult> {
     final PartitionProduceResponse answer;
     /** Null once refused or handed to the engine. */
     byte @Nullable [] batch;
+
+    /** Null until it is handed to the engine. */
+    @Nullable
+    Topic topic;
 
     private final ProduceCall call;
     private Errors error = Errors.NONE;
@@ -70,6 +75,9 @@ final class Write implements Consumer<AppendResult> {
             answer.setErrorMessage("The tenant has stored all that its quota allows.");
         } else if (result.outcome() == Outcome.SUSPENDED) {
             answer.setErrorMessage("An operator has suspended the tenant.");
+        }
+        if (result.searchedBytes() > 0 && topic != null) {
+            call.chargeSearch(topic, result.searchedBytes());
         }
         call.appendEnded();
     }

@@ -1,6 +1,7 @@
 package quire.kafka.quota;
 
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import quire.model.Quota;
 import quire.model.Tenant;
 import quire.model.Tenants;
@@ -29,6 +30,9 @@ final class Account {
     private final TokenBucket[] buckets = new TokenBucket[RATES];
     private long limitsVersion = -1;
     private int connections;
+
+    /** Writes wait only for the debt as it was at their own last read, so that consumers can't keep them waiting. */
+    private long writesHeldUntilNanos = System.nanoTime();
 
     Account(String tenant, Tenants tenants) {
         this.tenant = tenant;
@@ -60,12 +64,22 @@ final class Account {
         buckets[rate.ordinal()].spend(amount, limit(rate), System.nanoTime());
     }
 
+    synchronized void oweForWritersRead(long bytes) {
+        owe(Quota.BYTES_OUT, bytes);
+        writesHeldUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis(Quota.BYTES_OUT));
+    }
+
     synchronized long maxPartitions() {
         return limit(Quota.PARTITIONS);
     }
 
     synchronized int waitMillis(Quota rate) {
-        return buckets[rate.ordinal()].waitMillis(limit(rate), System.nanoTime());
+        long now = System.nanoTime();
+        int wait = buckets[rate.ordinal()].waitMillis(limit(rate), now);
+        // The quota for reads may have been raised since.
+        return rate == Quota.BYTES_IN && writesHeldUntilNanos - now > 0
+                ? Math.max(wait, waitMillis(Quota.BYTES_OUT))
+                : wait;
     }
 
     synchronized boolean tryConnect() {

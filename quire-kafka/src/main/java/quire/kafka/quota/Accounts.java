@@ -6,10 +6,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.kafka.cluster.Directory;
 import quire.model.Quota;
 import quire.model.Route;
 import quire.model.Tenants;
@@ -78,19 +81,29 @@ public final class Accounts {
         Set<String> names = new TreeSet<>(byTenant.keySet());
         broker.cluster().catalog().topics().forEach(topic -> names.add(topic.tenant()));
         names.remove(Topic.GROUPS);
+        long deadlineNanos = deadlineForArrivals();
         return names.stream()
-                .map(this::usage)
+                .map(tenant -> usage(tenant, deadlineNanos))
                 .filter(usage -> usage.storedBytes() > 0 || byTenant.containsKey(usage.tenant()))
                 .toList();
     }
 
+    /** May block for a moment, since a partition that is between two pieces has no size yet. */
     public Usage usage(String tenant) {
+        return usage(tenant, deadlineForArrivals());
+    }
+
+    private static long deadlineForArrivals() {
+        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Directory.EARLY_MILLIS);
+    }
+
+    private Usage usage(String tenant, long deadlineNanos) {
         Account account = find(tenant);
-        long stored = storedBytes(tenant);
+        long stored = storedBytes(tenant, deadlineNanos);
         return account == null ? new Usage(tenant, 0, 0, 0, 0, stored) : account.usage(stored);
     }
 
-    private long storedBytes(String tenant) {
+    private long storedBytes(String tenant, long deadlineNanos) {
         long bytes = 0;
 
         for (Topic topic : broker.cluster().catalog().topicsOf(tenant)) {
@@ -98,6 +111,9 @@ public final class Accounts {
             for (int index = 0; index < topic.partitionCount(); index++) {
                 Route route = broker.cluster().catalog().routeOf(topic, index);
                 LedJournal journal = broker.led(route.journal());
+                while (journal != null && !journal.serves(route) && System.nanoTime() - deadlineNanos < 0) {
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
+                }
                 bytes += journal == null ? 0 : journal.retainedBytes(route.pieceId());
             }
         }

@@ -137,6 +137,13 @@ public final class ConnectionAllowance {
         }
     }
 
+    /** The search for a repeated batch's original is a read, but it is writes that must wait for it to be paid. */
+    public void chargeDuplicateSearch(Topic topic, long bytes) {
+        if (isMetered()) {
+            accountOf(topic).oweForWritersRead(bytes);
+        }
+    }
+
     /** One for each batch that the searches of the tenant that logged in may hold in memory. Any thread may ask. */
     public @Nullable Permits searchedBatches() {
         return own == null ? null : own.searchedBatches;

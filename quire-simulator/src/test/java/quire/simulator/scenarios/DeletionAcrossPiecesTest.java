@@ -5,7 +5,9 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +18,7 @@ import quire.model.TenantCommand;
 import quire.protocol.TrimMessage;
 import quire.simulator.SimulatedNetwork.Hold;
 import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
 
 class DeletionAcrossPiecesTest extends MovedPartitionStory {
     private static final String SECRET = "a secret";
@@ -42,6 +45,63 @@ class DeletionAcrossPiecesTest extends MovedPartitionStory {
         assertThat(cluster.await(orders.trimVia(orders.leader(), 5))).isEqualTo(Outcome.TIMED_OUT);
         assertThat(start()).isZero();
         assertThat(cluster.await(orders.trimVia(orders.leader(), 15))).isEqualTo(Outcome.OK);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"there", "back", "both ways"})
+    void aCutBetweenTheTwoLeadersStopsNeitherADeletionNorTheFreeingOfItsBytes(String direction) {
+        spreadThirtyMessages();
+        int asker = orders.leader().id();
+        int asked = row(first).leader();
+        cluster.network()
+                .hold(sent -> sent.message() instanceof TrimMessage
+                        && ((sent.from() == asker && sent.to() == asked && !direction.equals("back"))
+                                || (sent.from() == asked && sent.to() == asker && !direction.equals("there"))));
+
+        assertThat(cluster.await(orders.trimVia(orders.leader(), 4))).isEqualTo(Outcome.OK);
+        cluster.runFor(ofSeconds(3));
+
+        assertThat(start()).isEqualTo(4);
+        assertThat(batchesIn(first)).isEqualTo(6);
+        Hold any = hold(TrimMessage.class);
+        cluster.runFor(ofSeconds(3));
+        assertThat(any.size()).isZero();
+    }
+
+    @Test
+    void oneTenantsManySearchesInOldPiecesDoNotHoldUpAnothers() {
+        List<SimulatedPartition> many = cluster.createTopic("other.many", 300, Map.of());
+        many.stream().filter(partition -> partition.journal() != first).forEach(partition -> partition.moveTo(first));
+        many.forEach(partition -> partition.fill(2));
+        orders.fill(2);
+        many.forEach(partition -> partition.moveTo(second));
+        orders.moveTo(second);
+        cluster.runFor(ofSeconds(2));
+        cluster.node(row(first).leader()).slowDisk(ofMillis(20));
+        Hold questions = hold(TrimMessage.LocateTrims.class);
+        many.forEach(partition -> partition.trimVia(partition.leader(), 1));
+        cluster.runFor(ofMillis(200));
+        var deletion = orders.trimVia(orders.leader(), 1);
+        cluster.runFor(ofMillis(200));
+        List<Long> answered = new ArrayList<>();
+        cluster.network().hold(sent -> {
+            if (sent.message() instanceof TrimMessage.TrimsLocated answer) {
+                answer.locations()
+                        .forEach(location -> answered.add(location.query().partitionId()));
+            }
+            return false;
+        });
+
+        questions.deliver();
+        cluster.runUntil(() -> start() == 1, ofSeconds(2));
+
+        assertThat(answered.indexOf(orders.route().partitionId())).isBetween(0, 100);
+        assertThat(cluster.await(deletion)).isEqualTo(Outcome.OK);
+        cluster.runUntil(
+                () -> many.stream()
+                        .allMatch(
+                                partition -> led().startOffset(partition.route().pieceId()) == 1),
+                ofSeconds(2));
     }
 
     @Test

@@ -227,6 +227,24 @@ class HistoryReadTest extends RemotePieceStory {
     }
 
     @Test
+    void aConsumerThatTakesLittleCannotMakeTheNodesMoveMuchMoreThanItsQuotaSees() {
+        leaveLargeBacklog(200);
+        List<Envelope> answers = watch(PieceBatches.class);
+
+        long offset = 0;
+        for (int i = 0; i < 8; i++) {
+            offset = endOf(cluster.await(read(offset, 1)));
+        }
+        cluster.runFor(ofMillis(500));
+
+        assertThat(answers.stream()
+                        .mapToLong(sent ->
+                                ((PieceBatches) sent.message()).batches().size())
+                        .sum())
+                .isBetween(offset, 3 * offset);
+    }
+
+    @Test
     void aStretchThatComesShortLeavesNoGap() {
         leaveLargeBacklog(200);
         SimulatedNode chosen = chosenReplica();

@@ -151,6 +151,18 @@ class HistorySearchTest extends RemotePieceStory {
                 .isEqualTo(2);
     }
 
+    @Test
+    void whatTheSearchForAnOriginalReadsIsReportedForTheTenantsQuota() {
+        for (int sequence = 0; sequence < 12; sequence++) {
+            assertThat(orders.produce(Content.idempotent("paid", 7, sequence)).searchedBytes())
+                    .isZero();
+        }
+        leaveBehind(0);
+
+        assertThat(orders.produce(Content.idempotent("paid", 7, 2)).searchedBytes())
+                .isEqualTo(led().retainedBytes(orders.route().pieceId()));
+    }
+
     private CompletableFuture<Optional<Long>> offsetAt(long from, long timestamp) {
         return led().findTimestamp(orders.topic(), orders.route(), from, timestamp)
                 .thenApply(found -> found.map(BatchInfo::baseOffset));
