@@ -112,6 +112,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [differential-test](differential-test.md): the same random requests to Apache Kafka and to Quire, and how it was blind at first
 - [moves-in-the-simulator](moves-in-the-simulator.md): aiming faults at a move's steps, counting what was reached, and two bugs
 - [reviewing-partitions-that-move](reviewing-partitions-that-move.md): a dropped replica could have a whole piece trimmed, six lesser defects, and what was found sound
+- [checking-replaced-tests](checking-replaced-tests.md): which rewritten tests had become looser, what was restored, and two failures explained
 
 ## Bugs that tests found
 

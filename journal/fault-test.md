@@ -49,7 +49,7 @@ them of one partition, reached the cap of 64 pieces, and read old pieces 21,273 
 
 **Planted bugs.** Three were put into one build, and six faults were aimed at its moves. A handoff without producers showed as 16 sightings of duplicates, in the
 partition that was struck. Batches without the route's shift showed as fallen epochs, and as consumers that were told of truncation. The third, an unreachable piece
-that reads as empty, was not seen: those faults leave a replica of every piece within reach, and to a client an empty answer is only a delay.
+that reads as empty, was not seen until [the probes recorded empty answers](checking-replaced-tests.md).
 
 **Stalls that failed.** That long campaign did break `WRITES_RESUME`, and so did five of `FaultTest`'s. The five had started together, beside the first and much other work,
 and the machine's load average passed 180 on 32 cores. All the overdue writes of the six clusters were sent in the same 80 seconds, in five of them beginning before any fault, and even a

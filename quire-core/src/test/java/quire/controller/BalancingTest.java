@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.controller.placement.PoolLayout;
 import quire.model.JournalRow;
@@ -65,7 +66,7 @@ class BalancingTest {
         assertEven(cluster);
         assertThat(cluster.moves()).hasSizeLessThan(380).allMatch(route -> hot.contains(route.partitionId()));
         cluster.commits.clear();
-        cluster.run(300);
+        cluster.run(900);
         assertThat(cluster.moves()).hasSizeLessThan(10);
         assertThat(cluster.handovers).isEmpty();
     }
@@ -242,6 +243,19 @@ class BalancingTest {
     }
 
     @Test
+    void nodesThatJoinTogetherTakeAFairShareOfTheHotLoad() {
+        ModelCluster cluster = new ModelCluster(28, 3000, 1);
+        cluster.traffic.heat(hotSet(cluster, 0, 3000), 0.5, TRAFFIC);
+        cluster.run(30);
+
+        cluster.addNodes(2);
+        cluster.run(18);
+
+        assertThat(List.of(28, 29))
+                .allSatisfy(node -> assertThat(cluster.traffic.held(node)).isBetween(0.7, 1.2));
+    }
+
+    @Test
     void aNodeThatWasAwayWhenTheFirstJournalsWereMadeGetsItsShareOfLeadership() {
         ModelCluster cluster = new ModelCluster(3, new PoolLayout.Fixed(300), 1);
         cluster.addNodes(30);
@@ -256,23 +270,25 @@ class BalancingTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {0.5, 1})
+    @ValueSource(doubles = {0.5, 0.75, 1})
     void trafficThatRisesAndStopsAsAWholeStartsNoNewBalancing(double zipf) {
         ModelCluster cluster = settled(zipf);
         var full = new LinkedHashMap<>(cluster.traffic.rates);
 
         for (double part : List.of(1e-9, 0.01, 1e-9, 0.1, 0.2, 2.0, 1e-9)) {
             full.forEach((partition, rate) -> cluster.traffic.rates.put(partition, part * rate));
-            cluster.run(15);
+            // A minute below the threshold would rightly send them home.
+            cluster.run(part < 0.1 ? 15 : 40);
         }
 
         assertThat(cluster.moves()).hasSizeLessThan(10);
         assertThat(cluster.handovers).isEmpty();
     }
 
-    @Test
-    void aRestartMovesNoPartitionAndOnlyThatNodesJournalsAndTheLightestComeBackFirst() {
-        ModelCluster cluster = settled(0.5);
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 0.75, 1})
+    void aRestartMovesNoPartitionAndOnlyThatNodesJournalsAndTheLightestComeBackFirst(double zipf) {
+        ModelCluster cluster = settled(zipf);
         List<Integer> leaders = cluster.leaders();
 
         for (int node = 0; node < 30; node++) {
@@ -294,9 +310,11 @@ class BalancingTest {
         assertThat(cluster.moves()).isEmpty();
     }
 
-    @Test
-    void aNewControllerKnowsWhereJournalsAndPartitionsBelong() {
-        ModelCluster cluster = settled(0.5);
+    /** At the steepest skew a partition moves every few minutes whoever is the controller. */
+    @ParameterizedTest
+    @CsvSource({"0.5, 0", "0.75, 0", "1, 1"})
+    void aNewControllerKnowsWhereJournalsAndPartitionsBelong(double zipf, int mostMoves) {
+        ModelCluster cluster = settled(zipf);
         List<Integer> leaders = cluster.leaders();
 
         cluster.stop(0);
@@ -306,7 +324,7 @@ class BalancingTest {
         cluster.run(60);
 
         assertThat(cluster.leaders()).isEqualTo(leaders);
-        assertThat(cluster.moves()).isEmpty();
+        assertThat(cluster.moves()).hasSizeLessThanOrEqualTo(mostMoves);
     }
 
     @Test

@@ -218,6 +218,11 @@ final class ModelCluster {
         }
     }
 
+    /** Whether the policy spares the node any work, as a slow one. */
+    boolean isRelieved(int node) {
+        return policy.relief(node) > 0;
+    }
+
     NodeInfo node(int id) {
         return Objects.requireNonNull(state.topology().node(id));
     }

@@ -25,17 +25,28 @@ class SlowNodeTest {
 
         cluster.run(30);
         assertThat(traffic.led(1)).isLessThan(0.6);
+        assertThat(cluster.moves()).allMatch(route -> traffic.rates.containsKey(route.partitionId()));
 
         cluster.run(150);
         assertThat(IntStream.range(0, 30)).allMatch(node -> traffic.busy(node) < 0.85);
         assertThat(traffic.held(1)).isLessThan(0.6);
         assertThat(IntStream.range(0, 30).filter(node -> !traffic.speeds.containsKey(node)))
-                .allMatch(node -> traffic.led(node) > 0.7 && traffic.held(node) > 0.6);
+                .noneMatch(cluster::isRelieved)
+                .allMatch(node -> traffic.led(node) > 0.7)
+                .allMatch(node -> traffic.held(node) > (sharesMostJournals(cluster, node, 1) ? 0.6 : 0.7));
 
         cluster.forgetMoves();
         cluster.replaceController();
-        cluster.run(400);
+        cluster.run(500);
         assertThat(cluster.handovers.size() + cluster.moves().size()).isLessThan(5);
+    }
+
+    /** Those close with the other node. For the rest to make up for them, their other replicas would be overloaded. */
+    private static boolean sharesMostJournals(ModelCluster cluster, int node, int other) {
+        List<JournalRow> held = cluster.journals(JournalKind.HOT).stream()
+                .filter(row -> row.replicas().contains(node))
+                .toList();
+        return 2 * held.stream().filter(row -> row.replicas().contains(other)).count() > held.size();
     }
 
     @Test
@@ -86,7 +97,27 @@ class SlowNodeTest {
     }
 
     @Test
-    void aHotPartitionWhoseLeaderCommitsLateIsSoonLedByANodeThatDoesNot() {
+    void aLargePartitionWhoseLeaderCommitsLateGetsThatNodeToItself() {
+        ModelCluster cluster = settled(0.5);
+        long hottest = cluster.traffic.hottest();
+        int leader = cluster.journalOf(hottest).leader();
+        assertThat(cluster.traffic.led(leader)).isGreaterThan(1.05 * cluster.traffic.hottestShare());
+
+        cluster.traffic.crowded.add(leader);
+        cluster.run(40);
+
+        assertThat(cluster.traffic.rates.keySet())
+                .filteredOn(partition -> cluster.journalOf(partition).leader() == leader)
+                .containsExactly(hottest);
+        cluster.forgetMoves();
+        cluster.run(500);
+        assertThat(cluster.handovers).isEmpty();
+        assertThat(cluster.moves())
+                .noneMatch(route -> cluster.journals().get(route.journal()).leader() == leader);
+    }
+
+    @Test
+    void aLeaderThatCommitsLateShedsHotLoadAndKeepsItsJournals() {
         ModelCluster cluster = settled(0.3);
         int leader = cluster.journalOf(cluster.traffic.hottest()).leader();
 
@@ -126,16 +157,15 @@ class SlowNodeTest {
     }
 
     @Test
-    void aClusterThatIsSaturatedThroughoutMovesNothingForThat() {
+    void aClusterThatIsSaturatedThroughoutMovesNothing() {
         ModelCluster cluster = settled(0.5);
-        ModelCluster idle = settled(0.5);
+        List<JournalRow> journals = cluster.journals();
 
         cluster.traffic.utilisation = 2;
         cluster.run(600);
-        idle.run(600);
 
-        assertThat(cluster.handovers).isEmpty();
-        assertThat(cluster.moves()).isEqualTo(idle.moves()).hasSizeLessThan(3);
+        assertThat(cluster.journals()).isEqualTo(journals);
+        assertThat(cluster.moves()).isEmpty();
     }
 
     @Test

@@ -172,6 +172,36 @@ final class Inspector {
         }
     }
 
+    /** After an accepted loss nobody knows what a partition should hold, but each piece that it lists must be readable. */
+    void readPiecesLeftByLoss() {
+        for (SimulatedPartition partition : List.copyOf(cluster.invariants.moved())) {
+            if (!partition.keepsPromises() && partition.exists()) {
+                for (SealedPiece row : partition.earlierPieces()) {
+                    if (!row.isEmpty()) {
+                        readLeftByLoss(partition, row.startOffset());
+                        readLeftByLoss(partition, row.endOffset() - 1);
+                    }
+                }
+            }
+        }
+    }
+
+    private void readLeftByLoss(SimulatedPartition partition, long offset) {
+        boolean[] done = {false};
+        BooleanSupplier hasRead = () -> {
+            if (!done[0] && partition.isServed()) {
+                LeaderQueries leader = partition.via(partition.leader());
+                done[0] = offset < leader.startOffset();
+                leader.read(offset, 1).thenAccept(texts -> done[0] |= !texts.isEmpty());
+            }
+            return done[0];
+        };
+        if (!cluster.world.runUntil(hasRead, 200 * World.MILLI, 10 * World.SECOND)) {
+            throw cluster.world.violation("offset %d of %s has outlasted a loss, but can't be read", offset, partition);
+        }
+        cluster.world.reach(Situation.EARLIER_PIECE_READ_AFTER_A_LOSS);
+    }
+
     /** What retention or deletion has still to do, if nothing more is written; empty if nothing. */
     Optional<String> backlog() {
         for (SimulatedPartition partition : cluster.partitions()) {

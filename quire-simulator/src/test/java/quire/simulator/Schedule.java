@@ -67,6 +67,8 @@ final class Schedule {
         if (blueprint.nodes > JournalRow.COPIES && dice.chance(0.08)) {
             blueprint.journalsPerNode = 2;
             blueprint.pool(1, 1);
+        } else if (dice.chance(0.3)) {
+            blueprint.pool(1, 1);
         }
         return blueprint;
     }
@@ -94,6 +96,7 @@ final class Schedule {
         recover(clients);
         cluster.inspector.readEarlierPieces();
         cluster.awaitNone(cluster.inspector::backlog, () -> {});
+        cluster.inspector.readPiecesLeftByLoss();
         fallSilent();
         cluster.inspector.audit();
     }

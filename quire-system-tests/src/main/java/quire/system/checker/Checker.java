@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quire.system.history.Event;
 import quire.system.history.Event.Commit;
 import quire.system.history.Event.CommittedOffset;
+import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.Fault;
 import quire.system.history.Event.Finished;
 import quire.system.history.Event.LatestOffset;
@@ -123,6 +124,7 @@ public final class Checker {
             case OffsetForTime e -> e.partition();
             case RecordsDeleted e -> e.partition();
             case OutOfRange e -> e.partition();
+            case EmptyRead e -> e.partition();
             case LeaderSeen e -> e.partition();
             case Commit e -> e.partition();
             case CommittedOffset e -> e.partition();

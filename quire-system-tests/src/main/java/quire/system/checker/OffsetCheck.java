@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import quire.system.history.Event;
+import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
@@ -50,6 +51,11 @@ final class OffsetCheck {
         }
 
         events.of(OutOfRange.class).forEach(this::checkOutOfRange);
+        for (EmptyRead answer : events.of(EmptyRead.class)) {
+            if (!mayHaveExpired(answer.offset(), answer.at())) {
+                report.violation(Promise.EMPTY_READ_IS_TRUE, answer.at(), answer.toString());
+            }
+        }
         checkOffsetsForTimes();
         for (Write write : acknowledged) {
             reaches(end, write.askedAt(), write.offset(), Promise.WRITES_IN_ORDER, write);

@@ -68,6 +68,9 @@ public sealed interface Event {
 
     record OutOfRange(long askedAt, long at, String source, String partition, long offset) implements Event {}
 
+    /** A fetch of one partition, below its high watermark, that got neither messages nor an error, and wasn't made to wait. */
+    record EmptyRead(long askedAt, long at, String source, String partition, long offset) implements Event {}
+
     record UnknownTopic(long askedAt, long at, String source, String topic) implements Event {}
 
     /** A node's Metadata answer differed from its previous one. The leader is -1 if it named none. */

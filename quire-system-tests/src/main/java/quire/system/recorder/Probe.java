@@ -35,6 +35,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
 import quire.system.history.Event.CommittedOffset;
+import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Message;
@@ -52,6 +53,9 @@ import quire.system.history.Event.Write;
 final class Probe {
     private static final int PROBE_MESSAGE_BYTES = 50;
     private static final int FETCH_BYTES_PER_PARTITION = 4096;
+
+    /** Less than a node that is short of memory makes a fetch wait, before it sends it away empty. */
+    private static final int LONE_FETCH_MILLIS = 800;
 
     private final Session session;
     private final RawConnection connection;
@@ -106,20 +110,34 @@ final class Probe {
 
     /** Fetches from just after the last acknowledged message: past a deposed leader's end, or in its unsafe tail. */
     void fetch(List<TopicPartition> partitions) {
-        fetchFrom(partitions, session::acknowledgedEnd);
+        fetchFrom(partitions, session::acknowledgedEnd, 0);
     }
 
     /** Fetches from up to a few thousand messages back: most often from one of the last few pieces, or a trimmed one. */
     void fetchOld(List<TopicPartition> partitions) {
-        fetchFrom(partitions, partition -> {
-            long back = (long) Math.pow(2, ThreadLocalRandom.current().nextDouble(12));
-            return Math.max(0, session.acknowledgedEnd(partition) - back);
+        // A partition may be left out to make room for others, but not when it is alone and the fetch can wait.
+        fetchFrom(partitions, this::someWayBack, 0).forEach((partition, offset) -> {
+            long askedAt = session.now();
+            boolean isEmpty = !fetchFrom(List.of(partition), _ -> offset, LONE_FETCH_MILLIS)
+                    .isEmpty();
+            long at = session.now();
+            if (isEmpty && at - askedAt < LONE_FETCH_MILLIS * 1000L) {
+                session.history.add(new EmptyRead(askedAt, at, source, partition.toString(), offset));
+            }
         });
     }
 
-    private void fetchFrom(List<TopicPartition> partitions, Function<TopicPartition, Long> offsetOf) {
+    private long someWayBack(TopicPartition partition) {
+        long back = (long) Math.pow(2, ThreadLocalRandom.current().nextDouble(12));
+        return Math.max(0, session.acknowledgedEnd(partition) - back);
+    }
+
+    /** Returns the offsets below a high watermark for which it got neither messages nor an error. */
+    private Map<TopicPartition, Long> fetchFrom(
+            List<TopicPartition> partitions, Function<TopicPartition, Long> offsetOf, int maxWaitMillis) {
         Map<TopicPartition, Long> offsets = partitions.stream().collect(Collectors.toMap(p -> p, offsetOf));
-        var request = new FetchRequestData().setMaxWaitMs(0).setMinBytes(0);
+        Map<TopicPartition, Long> leftOut = new HashMap<>();
+        var request = new FetchRequestData().setMaxWaitMs(maxWaitMillis).setMinBytes(maxWaitMillis > 0 ? 1 : 0);
         byTopic(partitions)
                 .forEach((name, ofTopic) -> request.topics()
                         .add(new FetchTopic()
@@ -141,10 +159,14 @@ final class Probe {
                     } else if (succeeded(answer.errorCode(), askedAt, topic.topic())
                             && answer.records() instanceof MemoryRecords records) {
                         recordRead(partition, from, records);
+                        if (records.sizeInBytes() == 0 && from < answer.highWatermark()) {
+                            leftOut.put(partition, from);
+                        }
                     }
                 }
             }
         });
+        return leftOut;
     }
 
     void produce(List<TopicPartition> partitions) {

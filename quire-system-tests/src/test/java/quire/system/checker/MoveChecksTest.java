@@ -2,6 +2,7 @@ package quire.system.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.system.checker.Promise.EACH_MOVE_RAISES_THE_EPOCH;
+import static quire.system.checker.Promise.EMPTY_READ_IS_TRUE;
 import static quire.system.checker.Promise.HISTORY_IS_COMPLETE;
 import static quire.system.checker.Promise.LEADER_EPOCH_NEVER_FALLS;
 import static quire.system.checker.Promise.MOVES_ARE_FINAL;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.system.history.Event;
+import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.Fault;
 import quire.system.history.Event.Finished;
 import quire.system.history.Event.Message;
@@ -62,6 +64,18 @@ class MoveChecksTest {
     void theEpochStaysTheSame() {
         epochAfterTheMove = 5;
         assertBroken(EACH_MOVE_RAISES_THE_EPOCH);
+    }
+
+    @Test
+    void anOldPieceReadsAsEmptyThoughItIsRetained() {
+        history.add(new EmptyRead(at(16), at(16), "probe", ORDERS, 0));
+        assertBroken(EMPTY_READ_IS_TRUE);
+    }
+
+    @Test
+    void itMayOnceItHasExpired() {
+        history.add(new EmptyRead(at(111), at(111), "probe", ORDERS, 0));
+        assertBroken();
     }
 
     @Test
