@@ -49,23 +49,28 @@ def victims(cluster, options, controller):
 
 
 def await_commits(cluster, survey, victim, answers=False):
-    """Returns once every journal of the victim has committed again. If it still answers, it may be their leader."""
-    def committed(journals):
+    """Returns once every journal of the victim has committed again, or has a leader with nothing to commit, as
+    empty hot journals do. If the victim still answers, it may be their leader."""
+    def leaders(journals):
         peers = {node for journal in journals for node in journal["replicas"]} - (set() if answers else {victim})
         with ThreadPoolExecutor(8) as pool:
-            replicas = [row for report in pool.map(cluster.report, peers) for row in report["engine"]["replicas"]]
-        return [(row["journal"], row["role"].upper(), row["committedEnd"]) for row in replicas]
+            reports = zip(peers, pool.map(cluster.report, peers))
+        return [(node, row) for node, report in reports for row in report["engine"]["replicas"]
+                if row["role"].upper() == "LEADER" and row["journal"] in waiting]
 
     waiting = {journal["id"]: journal for journal in held_by(survey, victim) if victim in journal["inSync"]}
+    unwritten = {journal["id"] for journal in waiting.values() if journal.get("bytesPerSecond") == 0}
     time.sleep(0.3)
-    stuck_at = {}
-    for journal, role, committed_end in committed(waiting.values()):
-        stuck_at[journal] = max(stuck_at.get(journal, 0), committed_end if role == "LEADER" else 0)
+    stuck_at = dict.fromkeys(waiting, 0)
+    for _, row in leaders(waiting.values()):
+        stuck_at[row["journal"]] = max(stuck_at[row["journal"]], row["committedEnd"])
 
     def all_resumed():
-        for journal, role, committed_end in committed(waiting.values()):
-            if journal in waiting and role == "LEADER" and committed_end > stuck_at[journal]:
-                del waiting[journal]
+        for node, row in leaders(waiting.values()):
+            # A victim that clients can't reach has nothing to commit either.
+            idle = row["committedEnd"] == row["end"] and (node != victim or row["journal"] in unwritten)
+            if idle or row["committedEnd"] > stuck_at[row["journal"]]:
+                waiting.pop(row["journal"], None)
         return not waiting
 
     until(f"the journals of node {victim} to commit", all_resumed)
@@ -110,10 +115,11 @@ def failover_times(cluster, survey, victim, time_of_day):
 
 
 def kill(cluster, load, options, controller=False):
-    journals = journals_of_topic(cluster)
+    # Made first, so that its creation isn't counted among a trial's commits.
+    journals_of_topic(cluster)
     for before, victim in victims(cluster, options, controller):
         witness = 1 if victim != 1 else 2
-        bystander = Bystander(cluster, journals, before, victim)
+        bystander = Bystander(cluster, journals_of_topic(cluster), before, victim)
         began, time_of_day = time.monotonic(), time.time()
         cluster.signal(victim, signal.SIGKILL)
         await_commits(cluster, before, victim)
@@ -237,7 +243,8 @@ def await_settled(cluster):
     def settled():
         nonlocal survey, changed
         latest = cluster.survey()
-        if latest["journals"] != survey["journals"] or any(row["leaving"] for row in latest["journals"]):
+        was, now = ([placement(journal) for journal in each["journals"]] for each in (survey, latest))
+        if now != was or any(journal["leaving"] for journal in now):
             survey, changed = latest, time.monotonic()
         return time.monotonic() - changed > 60
 
