@@ -64,6 +64,7 @@ final class RehearseCommand implements Callable<Integer> {
         boolean played = SCRIPT.stream()
                 .map(command -> command + " --bootstrap " + layout.bootstrap())
                 .allMatch(RehearseCommand::play);
+        moveAndFailOver(layout, nodes.removeLast());
         // The JVM can crash if other threads go on linking classes while it writes the archive.
         try (var stoppers = Executors.newCachedThreadPool()) {
             nodes.forEach(node -> stoppers.execute(node::stop));
@@ -72,6 +73,15 @@ final class RehearseCommand implements Callable<Integer> {
         recover(layout.data(1));
         FileDisk.prepareForBacklogs();
         return played ? 0 : CommandFailure.FAILED;
+    }
+
+    /** Writes wait while a node does these for the first time. The archive is still of use if a step is refused. */
+    private static void moveAndFailOver(LocalLayout layout, Node last) {
+        String bootstrap = " --bootstrap " + layout.bootstrap();
+        layout.ids().forEach(id -> play("topic move acme.orders --node " + id + bootstrap));
+        play("consume acme.orders --until-end" + bootstrap);
+        last.stop();
+        play("produce acme.orders" + bootstrap);
     }
 
     private static boolean play(String line) {
