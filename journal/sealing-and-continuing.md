@@ -51,3 +51,7 @@ pipelined batch would then be accepted ahead of the refused one.
 
 It carries the 8,192 producers that wrote last, which keeps it below the largest batch. The others count as forgotten, as
 they would after a day's silence. A duplicate needs a retry from a producer after which 8,192 others have written to the same partition.
+
+At first each line of writes could wait for 2.3 s. Schedule 624 then broke the promise of 10 s: a new leader that could hear but
+not send kept a retrying client for 2.3 s each time, where it refuses its other partitions' writes at once. So a move now keeps
+writes waiting only until it has been overdue once.

@@ -1,9 +1,11 @@
 package quire.broker.journal;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
@@ -26,6 +28,10 @@ public final class WriteDispatcher {
     private final IntFunction<@Nullable HostedJournal> journals;
     private final Telemetry telemetry;
     private final Map<Long, Held> held = new LinkedHashMap<>();
+
+    /** Moves that have kept writes for too long once. This node may have been cut off, so their clients should look elsewhere. */
+    private final Set<Route> stuck = new HashSet<>();
+
     private long tick;
 
     public WriteDispatcher(ClusterState cluster, IntFunction<@Nullable HostedJournal> journals, Telemetry telemetry) {
@@ -37,7 +43,8 @@ public final class WriteDispatcher {
 
     public void dispatch(ProducedBatch write) {
         Route route = catalog.routes().latest(write.route());
-        if ((!held.isEmpty() && held.containsKey(route.partitionId())) || isBetweenJournals(route)) {
+        if ((!held.isEmpty() && held.containsKey(route.partitionId()))
+                || (isBetweenJournals(route) && !stuck.contains(route))) {
             held.computeIfAbsent(route.partitionId(), _ -> new Held(new ArrayList<>(), tick))
                     .writes()
                     .add(write);
@@ -59,7 +66,11 @@ public final class WriteDispatcher {
     public void reconsider(long partitionId) {
         if (held.get(partitionId) instanceof Held line) {
             Route route = catalog.routes().latest(line.writes().getFirst().route());
-            if (!isBetweenJournals(route) || tick - line.sinceTick() > LeaderLog.STUCK_TICKS) {
+            boolean isOverdue = tick - line.sinceTick() > LeaderLog.STUCK_TICKS;
+            if (isOverdue) {
+                stuck.add(route);
+            }
+            if (isOverdue || !isBetweenJournals(route)) {
                 held.remove(partitionId);
                 line.writes().forEach(write -> submit(write, route));
             }
@@ -68,6 +79,7 @@ public final class WriteDispatcher {
 
     public void tick() {
         tick++;
+        stuck.removeIf(route -> !isBetweenJournals(catalog.routes().latest(route)));
         if (!held.isEmpty()) {
             List.copyOf(held.keySet()).forEach(this::reconsider);
         }

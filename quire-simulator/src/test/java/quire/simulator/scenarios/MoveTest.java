@@ -172,6 +172,21 @@ class MoveTest {
         assertThat(orders.produce("shipped").awaitAcknowledged()).isEqualTo(1);
     }
 
+    @Test
+    void aMoveThatIsStuckKeepsWritersWaitingOnlyOnce() {
+        orders.produce("paid").awaitAcknowledged();
+        SimulatedNode newLeader = cluster.node(elsewhere.leader());
+        orders.requestMove(elsewhere.id());
+        cluster.runUntil(() -> orders.routeAt(newLeader).journal() == elsewhere.id(), ofSeconds(1));
+        cluster.nodes().forEach(other -> cluster.network().cutOneWay(newLeader, other));
+        assertThat(orders.produceVia(newLeader, "shipped").awaitOutcome()).isNotEqualTo(Outcome.OK);
+
+        Attempt again = orders.produceVia(newLeader, "shipped");
+
+        assertThat(again.awaitOutcome()).isNotEqualTo(Outcome.OK);
+        assertThat(again.latency()).isLessThan(ofMillis(100));
+    }
+
     private int clientEpoch() {
         return orders.route().clientEpoch(orders.row().epoch());
     }
