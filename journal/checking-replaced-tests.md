@@ -26,6 +26,9 @@ shed, and is emptied. That makes the other three late in turn, and five healthy 
 ## The simulator
 
 - The real pool ran in one schedule in twenty. It now runs in a third.
+- **A defect.** One of the 3,000 schedules then stalled a producer for over 10 s. A target that was cut off in the middle of a move
+  held each write for two more seconds, though its journal was stuck, and its stale metadata kept drawing the producer back. A stuck
+  journal now holds nothing for a move, and refuses at once, as it does for other partitions.
 - A read of an earlier piece had to succeed once all was healed, but not after an accepted loss. Now both ends of every piece
   that is still listed must be readable then too. What such a partition holds is compared only in `RandomLossesTest` and the stories.
 - Seeds 1706 and 1709 once ended with a move unfinished. Replayed on that code, both wipe all three replicas of the open piece,

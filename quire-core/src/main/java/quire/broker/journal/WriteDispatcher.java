@@ -85,16 +85,23 @@ public final class WriteDispatcher {
         }
     }
 
+    /** Not if it waits for a journal that is stuck here: its client should hear at once, as others do, and look elsewhere. */
     private boolean isBetweenJournals(Route route) {
         if (!route.hasMoved()) {
             return false;
         }
         if (journals.apply(route.journal()) instanceof HostedJournal target
                 && target.roles().leading() != null) {
-            return target.moves().isArriving(route.partitionId());
+            return target.moves().isArriving(route.partitionId()) && !isStuck(target);
         }
         return journals.apply(route.from()) instanceof HostedJournal source
-                && source.moves().isDeparting(route.partitionId());
+                && source.moves().isDeparting(route.partitionId())
+                && !isStuck(source);
+    }
+
+    private static boolean isStuck(HostedJournal journal) {
+        return journal.roles().leading() instanceof LeaderRole leader
+                && leader.log().isStuck();
     }
 
     private void submit(ProducedBatch write, Route route) {

@@ -51,6 +51,25 @@ class MoveTest {
     }
 
     @Test
+    void aTargetThatIsCutOffAndStuckRefusesAtOnceInsteadOfHoldingWrites() {
+        SimulatedPartition neighbour = cluster.createPartition("acme.other");
+        if (neighbour.journal() != elsewhere.id()) {
+            neighbour.moveTo(elsewhere.id());
+        }
+        SimulatedNode target = neighbour.leader();
+        orders.routeTo(elsewhere.id());
+        cluster.isolate(oldLeader);
+        cluster.runUntil(() -> orders.routeAt(target).journal() == elsewhere.id(), ofSeconds(5));
+        cluster.isolate(target);
+        assertThat(neighbour.produceVia(target, "stranded").awaitOutcome()).isEqualTo(Outcome.TIMED_OUT);
+
+        Attempt write = orders.produceVia(target, "sent by stale metadata");
+
+        assertThat(write.awaitOutcome()).isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(write.latency()).isLessThan(ofMillis(50));
+    }
+
+    @Test
     void aPartitionThatWasNeverWrittenMovesToo() {
         orders.moveTo(elsewhere.id());
 
