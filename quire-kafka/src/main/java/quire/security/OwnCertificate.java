@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 
 /** A certificate that this node shows, with its key, once it has been found fit for that. */
 final class OwnCertificate {
@@ -28,18 +27,18 @@ final class OwnCertificate {
     private final String file;
     private final List<X509Certificate> chain;
     private final Instant expiry;
-    private final SSLContext whileValid;
+    private final TlsContext whileValid;
 
     /** It knows none of the other's sessions, which clients would resume without looking at the certificate again. */
-    private final SSLContext afterExpiry;
+    private final TlsContext afterExpiry;
 
     /** @param file the chain's; that of a node must come from one of the authorities, and serve for dialling too */
     OwnCertificate(String file, String chainText, String keyText, String authorities, String host)
             throws GeneralSecurityException, IOException {
         this.file = file;
         chain = Pem.certificates(chainText);
-        whileValid = Pem.context(chain, keyText, authorities);
-        afterExpiry = Pem.context(chain, keyText, authorities);
+        whileValid = new TlsContext(chain, keyText, authorities);
+        afterExpiry = new TlsContext(chain, keyText, authorities);
         require(names(host), "doesn't name this node's host, " + host);
         boolean ofNode = file.equals(Secrets.NODE_CHAIN);
         List<String> uses = chain.getFirst().getExtendedKeyUsage();
@@ -75,7 +74,11 @@ final class OwnCertificate {
         return HostNames.names(chain.getFirst(), host);
     }
 
-    SSLContext contextAt(Instant now) {
+    boolean suitsBoringSsl() {
+        return BoringSslEngines.takes(chain.getFirst().getPublicKey());
+    }
+
+    TlsContext contextAt(Instant now) {
         return now.isAfter(expiry) ? afterExpiry : whileValid;
     }
 

@@ -29,9 +29,6 @@ public final class Pem {
             Map.of("RSA", "SHA256withRSA", "EC", "SHA256withECDSA", "EdDSA", "EdDSA");
     private static final char[] NO_PASSWORD = {};
 
-    /** Resumption would keep a session for each of a great many clients that seldom come back. */
-    private static final int CACHED_SESSIONS = 256;
-
     private Pem() {}
 
     /** For a client that has no certificate. */
@@ -41,16 +38,16 @@ public final class Pem {
         return context;
     }
 
-    static SSLContext context(List<X509Certificate> certificates, String key, String authorities)
+    static SSLContext context(List<X509Certificate> certificates, PrivateKey key, TrustManagerFactory trust)
             throws GeneralSecurityException, IOException {
         KeyStore store = emptyStore();
         store.setKeyEntry(
-                "own", keyFor(certificates.getFirst(), key), NO_PASSWORD, certificates.toArray(Certificate[]::new));
+                "own", key, NO_PASSWORD, certificates.toArray(Certificate[]::new));
         var keys = KeyManagerFactory.getInstance("SunX509");
         keys.init(store, NO_PASSWORD);
         SSLContext context = SSLContext.getInstance("TLS");
-        context.init(keys.getKeyManagers(), trust(authorities).getTrustManagers(), null);
-        context.getServerSessionContext().setSessionCacheSize(CACHED_SESSIONS);
+        context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+        context.getServerSessionContext().setSessionCacheSize(Engines.CACHED_SESSIONS);
         // So that a node which dials sees the other's certificate again, and notices when it has expired.
         context.getClientSessionContext().setSessionTimeout(1);
         return context;
@@ -61,7 +58,7 @@ public final class Pem {
         return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label);
     }
 
-    private static TrustManagerFactory trust(String authorities) throws GeneralSecurityException, IOException {
+    static TrustManagerFactory trust(String authorities) throws GeneralSecurityException, IOException {
         KeyStore store = emptyStore();
         for (Certificate authority : certificates(authorities)) {
             store.setCertificateEntry("authority-" + store.size(), authority);
@@ -81,7 +78,7 @@ public final class Pem {
     }
 
     /** Checks that the two belong together, since a renewal replaces one file before the other. */
-    private static PrivateKey keyFor(Certificate certificate, String text) throws GeneralSecurityException {
+    static PrivateKey keyFor(Certificate certificate, String text) throws GeneralSecurityException {
         Matcher found = KEY.matcher(text);
         String algorithm = certificate.getPublicKey().getAlgorithm();
         if (!found.find() || !SIGNATURES.containsKey(algorithm)) {

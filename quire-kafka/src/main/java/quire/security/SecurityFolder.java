@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +26,11 @@ public final class SecurityFolder {
     private final Path path;
     private final String host;
     private final InstantSource clock;
+
+    /** Settled at the start, by the node's own key, so that no renewal changes which peers it can accept. */
+    private final TlsLibrary library;
+
+    private final String whichLibrary;
     private volatile CertificateSet certificates;
     private volatile Operators operators;
     private volatile String whyPassedOver = "";
@@ -33,7 +38,7 @@ public final class SecurityFolder {
     private Instant loggedAt = Instant.EPOCH;
 
     /** @throws IOException with a one-line message, unless all of it is fit for use */
-    SecurityFolder(Path path, String host, InstantSource clock) throws IOException {
+    SecurityFolder(Path path, String host, InstantSource clock, TlsLibrary wanted) throws IOException {
         this.path = path;
         this.host = host;
         this.clock = clock;
@@ -42,6 +47,10 @@ public final class SecurityFolder {
         if (!operators.flaws().isEmpty()) {
             throw new IOException(operators.flaws().getFirst());
         }
+        Engines first = certificates.forNodes().contextAt(clock.instant()).engines(wanted);
+        library = first instanceof BoringSslEngines ? TlsLibrary.BORINGSSL : TlsLibrary.JDK;
+        whichLibrary = first.describe()
+                + (library == TlsLibrary.JDK || certificates.forClients().suitsBoringSsl() ? "" : ", but for clients by " + forClients().describe());
     }
 
     void reload() {
@@ -86,7 +95,11 @@ public final class SecurityFolder {
 
     private void use(Map<String, String> files, Path changed) throws IOException {
         if (!files.equals(certificates.files())) {
-            certificates = CertificateSet.of(files, certificates.files(), host, clock.instant());
+            CertificateSet next = CertificateSet.of(files, certificates.files(), host, clock.instant());
+            if (library == TlsLibrary.BORINGSSL && !next.forNodes().suitsBoringSsl()) {
+                throw new IOException(Secrets.NODE_KEY + " is of a kind that needs security.tls=jdk on every node");
+            }
+            certificates = next;
             audit(changed, "done");
         }
     }
@@ -138,12 +151,21 @@ public final class SecurityFolder {
                 .formatted(own.file(), clock.instant().isAfter(own.expiry()) ? "expired" : "expires", own.expiry());
     }
 
-    SSLContext forNodes() {
-        return certificates.forNodes().contextAt(clock.instant());
+    /** Which TLS library it began with, and why, if that is not the one that was wanted. */
+    public String describeLibrary() {
+        return whichLibrary;
     }
 
-    SSLContext forClients() {
-        return certificates.forClients().contextAt(clock.instant());
+    SSLSocketFactory nodeSockets() {
+        return certificates.forNodes().contextAt(clock.instant()).sockets();
+    }
+
+    Engines forNodes() {
+        return certificates.forNodes().contextAt(clock.instant()).engines(library);
+    }
+
+    Engines forClients() {
+        return certificates.forClients().contextAt(clock.instant()).engines(library);
     }
 
     Operators operators() {

@@ -15,10 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
@@ -27,11 +24,6 @@ import javax.net.ssl.SSLSocketFactory;
 public final class Tls implements AutoCloseable {
     private static final int RELOAD_SECONDS = 2;
     private static final int QUEUED_DIALS = 2048;
-    private static final String[] MODERN = {"TLSv1.3", "TLSv1.2"};
-    private static final String[] BETWEEN_NODES = {"TLSv1.3"};
-
-    /** Not the finite-field groups, with the largest of which a caller could make one handshake cost a hundred. */
-    private static final String[] GROUPS = {"x25519", "secp256r1", "secp384r1", "secp521r1"};
 
     static {
         // Or one TLS 1.2 connection could ask for any number of handshakes.
@@ -60,9 +52,9 @@ public final class Tls implements AutoCloseable {
      * @param host which the node's certificates must name
      * @throws IOException with a one-line message
      */
-    public static Tls watch(Path path, String host) throws IOException {
+    public static Tls watch(Path path, String host, TlsLibrary wanted) throws IOException {
         try {
-            Tls tls = new Tls(new SecurityFolder(path, host, InstantSource.system()));
+            Tls tls = new Tls(new SecurityFolder(path, host, InstantSource.system(), wanted));
             tls.reloader.scheduleWithFixedDelay(tls.folder::reload, 0, RELOAD_SECONDS, TimeUnit.SECONDS);
             return tls;
         } catch (IOException e) {
@@ -75,28 +67,25 @@ public final class Tls implements AutoCloseable {
     }
 
     public SSLEngine engineForClients() {
-        return accepting(folder.forClients());
+        return folder.forClients().accepting();
     }
 
     /** Asks for a node's certificate, but lets callers without one go on to give a password. */
     public SSLEngine engineForOperators() {
-        SSLEngine engine = accepting(folder.forNodes());
+        SSLEngine engine = folder.forNodes().accepting();
         engine.setWantClientAuth(true);
         return engine;
     }
 
     public SSLEngine engineForNodes() {
-        SSLEngine engine = accepting(folder.forNodes());
-        engine.setEnabledProtocols(BETWEEN_NODES);
+        SSLEngine engine = folder.forNodes().accepting();
+        engine.setEnabledProtocols(new String[] {Engines.TLS_1_3});
         engine.setNeedClientAuth(true);
         return engine;
     }
 
     public SSLEngine engineForDialling(String host, int port) {
-        SSLEngine engine = folder.forNodes().createSSLEngine(host, port);
-        engine.setUseClientMode(true);
-        engine.setSSLParameters(dialling());
-        return engine;
+        return folder.forNodes().dialling(host, port);
     }
 
     /** For the handshakes that this node begins, which no stranger can delay. */
@@ -107,13 +96,13 @@ public final class Tls implements AutoCloseable {
     /** Layers TLS over a socket that is connected to another node. The handshake comes with its first use. */
     public Socket dial(Socket socket, String host) throws IOException {
         var secured = (SSLSocket) nodeSockets().createSocket(socket, host, socket.getPort(), true);
-        secured.setSSLParameters(dialling());
+        secured.setSSLParameters(JdkEngines.forDialling());
         return secured;
     }
 
     /** For calling another node's HTTP port as a node. */
     public SSLSocketFactory nodeSockets() {
-        return folder.forNodes().getSocketFactory();
+        return folder.nodeSockets();
     }
 
     /**
@@ -138,24 +127,5 @@ public final class Tls implements AutoCloseable {
     public void close() {
         diallingWork.shutdownNow();
         reloader.shutdownNow();
-    }
-
-    private static SSLEngine accepting(SSLContext context) {
-        SSLEngine engine = context.createSSLEngine();
-        engine.setUseClientMode(false);
-        SSLParameters parameters = engine.getSSLParameters();
-        parameters.setProtocols(MODERN);
-        parameters.setNamedGroups(GROUPS);
-        parameters.setCipherSuites(Stream.of(parameters.getCipherSuites())
-                .filter(suite -> !suite.contains("CBC") && !suite.contains("_DHE_"))
-                .toArray(String[]::new));
-        engine.setSSLParameters(parameters);
-        return engine;
-    }
-
-    private static SSLParameters dialling() {
-        var parameters = new SSLParameters(null, BETWEEN_NODES);
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
-        return parameters;
     }
 }

@@ -36,6 +36,7 @@ import quire.security.ClientLogin;
 import quire.security.DevelopmentSecrets;
 import quire.security.Secrets;
 import quire.security.Tls;
+import quire.security.TlsLibrary;
 import quire.security.Verifier;
 
 /** The real front end and groups behind TLS, with the tenants acme and mallory, before an {@link InMemoryBroker}. */
@@ -56,7 +57,11 @@ final class SecureServer implements AutoCloseable {
 
     /** @param groupHandlers null for the real ones */
     SecureServer(Limits limits, @Nullable List<ApiHandler> groupHandlers) throws IOException {
-        tls = Tls.watch(FOLDER, "127.0.0.1");
+        this(limits, groupHandlers, TlsLibrary.BORINGSSL);
+    }
+
+    SecureServer(Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library) throws IOException {
+        tls = Tls.watch(FOLDER, "127.0.0.1", library);
         server = KafkaServer.start(
                 TestServer.config(port, new NewTopics(true, 1), limits),
                 broker,

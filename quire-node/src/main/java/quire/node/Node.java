@@ -29,6 +29,8 @@ import quire.kafka.quota.Accounts;
 import quire.model.Address;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
+import quire.security.TlsLibrary;
+import java.util.Locale;
 import quire.storage.StoreStats;
 
 /** One running node: its engine, its front end, its HTTP port and, on a controller, its voter. */
@@ -53,8 +55,11 @@ public final class Node implements NodeView {
         this.config = config;
         DataFolder.check(config.data());
         this.tls = config.securityFolder().isPresent()
-                ? Tls.watch(config.securityFolder().get(), config.address().host())
+                ? Tls.watch(config.securityFolder().get(), config.address().host(), tlsLibrary())
                 : null;
+        if (tls != null) {
+            LOG.info("TLS is by {}", tls.folder().describeLibrary());
+        }
         FoundFiles.flush(config.data());
         this.host = new EngineHost(config, tls, fuse);
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
@@ -63,6 +68,10 @@ public final class Node implements NodeView {
         this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
         this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
         host.start(voter);
+    }
+
+    private TlsLibrary tlsLibrary() {
+        return TlsLibrary.valueOf(config.settings().get(Settings.SECURITY_TLS).toUpperCase(Locale.ROOT));
     }
 
     private KafkaConfig kafkaConfig() {

@@ -21,6 +21,7 @@ import quire.quorum.QuorumConfig.Voter;
 import quire.security.DevelopmentSecrets;
 import quire.security.Secrets;
 import quire.security.Tls;
+import quire.security.TlsLibrary;
 import quire.security.Verifier;
 
 class QuorumPortTest {
@@ -36,7 +37,7 @@ class QuorumPortTest {
                 "operator:" + Verifier.of("secret").encode());
         int number = freePort();
         var voters = List.of(new Voter(1, HERE, number), new Voter(2, HERE, 1), new Voter(3, "elsewhere.example", 1));
-        try (Tls tls = Tls.watch(folder, HERE);
+        try (Tls tls = Tls.watch(folder, HERE, TlsLibrary.BORINGSSL);
                 var port = new QuorumPort(
                         new QuorumConfig(1, folder, HERE, voters, OptionalLong.empty(), Duration.ofHours(1), tls))) {
             port.serve(new Echo());

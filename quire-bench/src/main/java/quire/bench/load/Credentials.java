@@ -1,6 +1,7 @@
 package quire.bench.load;
 
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.File;
 import java.io.IOException;
 import java.io.Reader;
@@ -50,7 +51,8 @@ public final class Credentials {
                 .results()
                 .forEach(field -> fields.put(field.group(1), field.group(2)));
         Workload.require(fields.size() == 2, file + " must have a username and a password in sasl.jaas.config");
-        var tls = SslContextBuilder.forClient();
+        // As the stock Java client, so that nodes are offered the same ciphers and sent the same records.
+        var tls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
         if (properties.containsKey("ssl.truststore.location")) {
             tls.trustManager(new File(properties.getProperty("ssl.truststore.location")));
         }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -134,10 +135,11 @@ public final class GuardedPort implements AutoCloseable {
 
     private void shakeHands(SocketChannel channel, Stranger stranger, SSLEngine engine) {
         if (!channel.isActive()) {
+            ReferenceCountUtil.release(engine);
             return;
         }
         stranger.moveTo(loggingIn);
-        TlsHandler handler = TlsHandler.accepting(engine, kind, stranger);
+        TlsHandler handler = TlsHandler.accepting(engine, kind, stranger, channel.eventLoop());
         var handover = new Handover();
         channel.pipeline().addLast(handler, handover);
         handler.handshakeFuture().addListener(handshake -> {

@@ -2,6 +2,7 @@ package quire.security.admission;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.ReferenceCountUtil;
@@ -18,9 +19,18 @@ final class Handover extends ChannelInboundHandlerAdapter {
         channel.eventLoop().execute(() -> {
             if (channel.isActive()) {
                 channel.deregister()
-                        .addListener(_ -> serving.register(channel).addListener(_ -> end(channel, service)));
+                        .addListener(_ -> serving.register(channel).addListener(registration -> {
+   if (registration.isSuccess()) { end(channel, service); } else { dismantle(channel.pipeline()); }
+}));
             }
         });
+    }
+
+    /** Netty does this only for a connection that closes on a loop, and the TLS handler holds native memory until then. */
+    private static void dismantle(ChannelPipeline pipeline) {
+        while (pipeline.first() != null) {
+            pipeline.removeFirst();
+        }
     }
 
     private void end(SocketChannel channel, GuardedPort.Service service) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>TLS 1.3 allows one key update in a record, but the JDK obeys as many as fit, which is over three thousand, in a
  * single call. All that it does meanwhile that can be seen from outside is to ask the security providers for a key
- * derivation function. So this is a provider that provides nothing, and counts.
+ * derivation function. So this is a provider that provides nothing, and counts. BoringSSL refuses such a record by itself.
  */
 final class KeyDerivationLimit extends Provider {
     /** A key update takes six. */

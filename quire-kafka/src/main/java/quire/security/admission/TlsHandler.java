@@ -5,7 +5,10 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.EventExecutor;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -36,11 +39,21 @@ public final class TlsHandler extends SslHandler {
         this.isKnown = isKnown;
         budget = new RecordBudget(kind.strangersBytes(), System::nanoTime);
         setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_MILLIS);
+        // For BoringSSL Netty would keep every read's whole buffer, even if a record came a byte at a time.
+        setCumulator(MERGE_CUMULATOR);
     }
 
-    static TlsHandler accepting(SSLEngine engine, PortKind kind, Stranger stranger) {
+    /**
+     * The JDK does a handshake's arithmetic in its tasks. BoringSSL only chooses or checks a certificate there, and does
+     * the rest on the loop once the task is over. So the worker then waits for the loop, or turns would cost nothing, and
+     * strangers would queue on the loop in no fair order.
+     */
+    static TlsHandler accepting(SSLEngine engine, PortKind kind, Stranger stranger, EventExecutor loop) {
         Executor inTurn = task -> stranger.work(() -> {
             task.run();
+            if (engine instanceof ReferenceCountedOpenSslEngine) {
+                loop.submit(() -> {}).awaitUninterruptibly();
+            }
             return task;
         });
         var handler = new TlsHandler(engine, inTurn, kind, stranger::isRecognised);
@@ -118,8 +131,10 @@ public final class TlsHandler extends SslHandler {
         // Not the message of a stranger's plain text, which is a dump of it and may hold a password.
         Throwable root = Objects.requireNonNullElse(cause.getCause(), cause);
         boolean handshake = root instanceof SSLHandshakeException;
+        // BoringSSL's own message doesn't say what was wrong with a certificate.
+        Throwable detail = root.getCause() instanceof CertificateException unfit ? unfit : root;
         String reason =
-                handshake ? String.valueOf(root.getMessage()) : root.getClass().getSimpleName();
+                handshake ? String.valueOf(detail.getMessage()) : root.getClass().getSimpleName();
         if (betweenNodes && handshake) {
             Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", reason);
         } else {

@@ -1,34 +1,161 @@
 package quire.security.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quire.pacing.Transport;
+import quire.security.DevelopmentSecrets;
+import quire.security.Secrets;
+import quire.security.Tls;
+import quire.security.TlsLibrary;
+import quire.security.Verifier;
 
 class TlsHandlerTest {
-    @Test
-    void aStrangerWhoseHandshakeIsWaitingForItsThreadIsNoLongerReadOnceItHasSentPlenty() throws Exception {
-        SSLEngine client = SSLContext.getDefault().createSSLEngine();
-        client.setUseClientMode(true);
-        ByteBuffer hello = ByteBuffer.allocate(client.getSession().getPacketBufferSize());
-        client.wrap(ByteBuffer.allocate(0), hello);
-        SSLEngine server = SSLContext.getDefault().createSSLEngine();
-        server.setUseClientMode(false);
-        List<Runnable> neverRun = new ArrayList<>();
-        var channel = new EmbeddedChannel(new TlsHandler(server, neverRun::add, PortKind.CLIENTS, () -> false));
+    private static final String HOST = "127.0.0.1";
 
-        channel.writeInbound(Unpooled.wrappedBuffer(hello.flip()));
+    @TempDir
+    static Path folder;
+
+    private final List<Runnable> neverRun = new ArrayList<>();
+
+    @BeforeAll
+    static void makeFolder() throws IOException {
+        DevelopmentSecrets.makeCertificates(folder);
+        Files.writeString(
+                folder.resolve(Secrets.OPERATORS),
+                "operator:" + Verifier.of("a long password").encode());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStrangerWhoseHandshakeIsWaitingForItsThreadIsNoLongerReadOnceItHasSentPlenty(TlsLibrary library)
+            throws Exception {
+        var channel = new EmbeddedChannel(handler(engine(library)));
+
+        channel.writeInbound(hello());
         assertThat(neverRun).hasSize(1);
         assertThat(channel.config().isAutoRead()).isTrue();
 
         channel.writeInbound(Unpooled.wrappedBuffer(new byte[40_000]));
         assertThat(channel.config().isAutoRead()).isFalse();
         channel.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRecordThatComesAByteAtATimeHoldsOneBuffer(TlsLibrary library) throws Exception {
+        var channel = new EmbeddedChannel(handler(engine(library)));
+        ByteBuf hello = hello();
+        List<ByteBuf> reads = new ArrayList<>();
+
+        while (hello.readableBytes() > 1) {
+            reads.add(Unpooled.buffer(32 << 10).writeByte(hello.readByte()));
+            channel.writeInbound(reads.getLast());
+        }
+
+        assertThat(reads).filteredOn(read -> read.refCnt() > 0).hasSize(1);
+        channel.close();
+    }
+
+    @Test
+    void nativeMemoryIsFreedThoughAHandshakeNeverGetsItsTurn() throws Exception {
+        assumeTrue(OpenSsl.isAvailable());
+        SSLEngine engine = engine(TlsLibrary.BORINGSSL);
+        var channel = new EmbeddedChannel(handler(engine));
+        channel.writeInbound(hello());
+        assertThat(ReferenceCountUtil.refCnt(engine)).isOne();
+
+        channel.pipeline().firstContext().close();
+        channel.runPendingTasks();
+
+        assertThat(ReferenceCountUtil.refCnt(engine)).isZero();
+    }
+
+    @Test
+    void nativeMemoryIsFreedIfAConnectionClosesBetweenTwoLoops() throws Exception {
+        assumeTrue(OpenSsl.isAvailable());
+        SSLEngine engine = engine(TlsLibrary.BORINGSSL);
+        EventLoopGroup loop = GuardedPort.newLoop("handover");
+        var removed = new CountDownLatch(1);
+        var expelledOnTheWay = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelActive(ChannelHandlerContext context) {
+                var handover = new Handover();
+                context.pipeline().addFirst(handler(engine), handover);
+                handover.begin((SocketChannel) context.channel(), loop, _ -> {});
+            }
+
+            @Override
+            public void channelUnregistered(ChannelHandlerContext context) {
+                context.pipeline().firstContext().close();
+            }
+
+            @Override
+            public void handlerRemoved(ChannelHandlerContext context) {
+                removed.countDown();
+            }
+        };
+        try {
+            var address = (InetSocketAddress) new ServerBootstrap()
+                    .group(loop)
+                    .channel(Transport.BEST.listening())
+                    .childHandler(expelledOnTheWay)
+                    .bind(HOST, 0)
+                    .sync()
+                    .channel()
+                    .localAddress();
+            try (var _ = new Socket(HOST, address.getPort())) {
+                assertThat(removed.await(30, TimeUnit.SECONDS)).isTrue();
+            }
+            loop.submit(() -> {}).sync();
+            assertThat(ReferenceCountUtil.refCnt(engine)).isZero();
+        } finally {
+            loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+        }
+    }
+
+    private TlsHandler handler(SSLEngine engine) {
+        return new TlsHandler(engine, neverRun::add, PortKind.CLIENTS, () -> false);
+    }
+
+    private static SSLEngine engine(TlsLibrary library) throws IOException {
+        try (Tls tls = Tls.watch(folder, HOST, library)) {
+            return tls.engineForClients();
+        }
+    }
+
+    private static ByteBuf hello() throws Exception {
+        SSLEngine client = SSLContext.getDefault().createSSLEngine();
+        client.setUseClientMode(true);
+        ByteBuffer hello = ByteBuffer.allocate(client.getSession().getPacketBufferSize());
+        client.wrap(ByteBuffer.allocate(0), hello);
+        return Unpooled.wrappedBuffer(hello.flip());
     }
 }

@@ -30,6 +30,7 @@ public final class BareTls {
     public static final byte HANDSHAKE = 22;
     public static final byte DATA = 23;
 
+    private static final byte CHANGE_CIPHER_SPEC = 20;
     private static final int CERTIFICATE_REQUEST = 13;
     private static final int FINISHED = 20;
     private static final int KEY_BYTES = 32;
@@ -145,6 +146,9 @@ public final class BareTls {
         in.skipNBytes(2);
         byte[] content = new byte[in.readUnsignedShort()];
         in.readFully(content);
+        if (type == CHANGE_CIPHER_SPEC) {
+            return readRecord(in, expectedType); // It means nothing in TLS 1.3, but BoringSSL sends one.
+        }
         if (type != expectedType) {
             throw new ProtocolException("the node sent a record of type " + type);
         }

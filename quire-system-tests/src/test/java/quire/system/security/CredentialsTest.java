@@ -19,10 +19,13 @@ import javax.net.ssl.SSLSocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import quire.security.Pem;
 import quire.security.Tls;
+import quire.security.TlsLibrary;
 import quire.system.Await;
 import quire.system.Distribution;
 import quire.system.PortBlock;
@@ -90,8 +93,10 @@ class CredentialsTest {
         assertThat(Files.readAttributes(operators, "unix:uid,gid,mode")).isEqualTo(before);
     }
 
-    @Test
-    void anUnfitCertificateIsNeverTakenIntoUse() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void anUnfitCertificateIsNeverTakenIntoUse(TlsLibrary library) throws Exception {
+        node.with(library);
         authority.issue(node.security, "127.0.0.9", LONG);
         assertThat(node.start().log()).contains("node.pem doesn't name this node's host, 127.0.0.1");
         authority.issue(node.security, HOST, LONG);
@@ -110,8 +115,10 @@ class CredentialsTest {
         assertThat(node.get("/api/node", "operator.ada")).contains("200 OK", reason);
     }
 
-    @Test
-    void anExpiryIsAnnouncedAndThenEndsReadinessAndResumedSessions() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void anExpiryIsAnnouncedAndThenEndsReadinessAndResumedSessions(TlsLibrary library) throws Exception {
+        node.with(library);
         node.start();
         authority.issue(node.security, HOST, Duration.ofSeconds(12));
         node.awaitLog("the certificate in node.pem expires at");
@@ -127,8 +134,10 @@ class CredentialsTest {
         assertThat(node.http(pinned, "GET /health/ready HTTP/1.1\r\n\r\n")).contains(" 503 ", "node.pem expired at");
     }
 
-    @Test
-    void aCertificateForAnotherHostCannotClaimAControllersId() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void aCertificateForAnotherHostCannotClaimAControllersId(TlsLibrary library) throws Exception {
+        node.with(library);
         node.start();
         try (var impostor = new LoneNode(dir.resolve("impostor"), authority, "127.0.0.2", node.port + 4)) {
             impostor.start(2, "127.0.0.2", LoneNode.controllers(node.port));
@@ -144,12 +153,14 @@ class CredentialsTest {
         }
     }
 
-    @Test
-    void overHttpACertificateGetsANodesReportAtMost() throws Exception {
+    @ParameterizedTest
+    @EnumSource
+    void overHttpACertificateGetsANodesReportAtMost(TlsLibrary library) throws Exception {
+        node.with(library);
         node.start();
         var printer = new LoneNode(dir.resolve("printer"), authority, "127.0.0.2", 0);
-        try (Tls member = Tls.watch(node.security, HOST);
-                Tls outsider = Tls.watch(printer.security, "127.0.0.2")) {
+        try (Tls member = Tls.watch(node.security, HOST, library);
+                Tls outsider = Tls.watch(printer.security, "127.0.0.2", library)) {
             assertThat(node.http(member.nodeSockets(), "GET /api/node HTTP/1.1\r\n\r\n"))
                     .contains("200 OK");
             assertThat(node.http(outsider.nodeSockets(), "GET /api/node HTTP/1.1\r\n\r\n"))

@@ -14,6 +14,8 @@ import java.util.List;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import quire.security.Pem;
+import java.util.Locale;
+import quire.security.TlsLibrary;
 import quire.security.Verifier;
 import quire.system.Await;
 import quire.system.Distribution;
@@ -32,6 +34,8 @@ final class LoneNode implements AutoCloseable {
     final SSLSocketFactory trusting;
     private final Path log;
     private @Nullable Process process;
+    private TlsLibrary library = TlsLibrary.BORINGSSL;
+    private String javaOptions = "";
 
     /** Fills its security folder, with the operators ada and bob. */
     LoneNode(Path dir, TestAuthority authority, String host, int port) throws IOException, GeneralSecurityException {
@@ -50,6 +54,20 @@ final class LoneNode implements AutoCloseable {
         return "1@127.0.0.1:%d,2@127.0.0.1:%d,3@127.0.0.1:%d".formatted(firstPort, firstPort + 4, firstPort + 8);
     }
 
+    static String setting(TlsLibrary library) {
+        return "security.tls=" + library.name().toLowerCase(Locale.ROOT);
+    }
+
+    LoneNode with(TlsLibrary wanted) {
+        library = wanted;
+        return this;
+    }
+
+    LoneNode withJavaOptions(String options) {
+        javaOptions = options;
+        return this;
+    }
+
     LoneNode start() {
         return start(1, "127.0.0.1", controllers(port));
     }
@@ -58,7 +76,10 @@ final class LoneNode implements AutoCloseable {
         List<String> arguments = new ArrayList<>(List.of("node", "--id", "" + id, "--data", data.toString()));
         arguments.addAll(List.of("--host", host, "--port", "" + port, "--controllers", controllers));
         arguments.addAll(List.of("--set", "auth=scram", "--set", "security.dir=" + security));
-        process = Processes.start(new ProcessBuilder(Distribution.command(arguments))
+        arguments.addAll(List.of("--set", setting(library)));
+        var builder = new ProcessBuilder(Distribution.command(arguments));
+        builder.environment().merge("JAVA_OPTS", javaOptions, (inherited, own) -> inherited + " " + own);
+        process = Processes.start(builder
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile()));
         Await.until("it listens or has given up", PATIENCE, () -> log().contains("is listening") || !isAlive());

@@ -14,14 +14,18 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.apache.kafka.clients.admin.Admin;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import quire.cli.LocalLayout;
 import quire.model.Address;
 import quire.security.DevelopmentSecrets;
 import quire.security.Pem;
 import quire.security.Secrets;
 import quire.security.Tls;
+import quire.security.TlsLibrary;
 import quire.system.Await;
 import quire.system.Distribution;
 import quire.system.Processes;
@@ -35,9 +39,11 @@ class NodeCertificatesTest {
     @TempDir
     Path dir;
 
-    @Test
-    void aProcessJoinsOnlyOnceTheNodesTrustItsCertificateAndNobodyRestartsForThat() throws Exception {
-        try (var cluster = new SecureCluster(dir.resolve("cluster"))) {
+    @ParameterizedTest
+    @EnumSource
+    @Execution(ExecutionMode.CONCURRENT)
+    void aProcessJoinsOnlyOnceTheNodesTrustItsCertificateAndNobodyRestartsForThat(TlsLibrary library) throws Exception {
+        try (var cluster = new SecureCluster(dir.resolve("cluster"), LoneNode.setting(library))) {
             Path trusted = cluster.dir.resolve("security");
             Path foreign = dir.resolve("foreign");
             DevelopmentSecrets.makeCertificates(foreign);
@@ -48,8 +54,8 @@ class NodeCertificatesTest {
             Files.copy(trusted.resolve(Secrets.OPERATORS), foreign.resolve(Secrets.OPERATORS));
 
             Address first = cluster.layout.address(1);
-            try (Tls stranger = Tls.watch(foreign, "127.0.0.1");
-                    Tls member = Tls.watch(trusted, "127.0.0.1")) {
+            try (Tls stranger = Tls.watch(foreign, "127.0.0.1", library);
+                    Tls member = Tls.watch(trusted, "127.0.0.1", library)) {
                 for (int port : List.of(first.peerPort(), first.quorumPort())) {
                     assertThat(isAdmitted(member.nodeSockets(), port, GLANCE)).isTrue();
                     assertThat(isAdmitted(stranger.nodeSockets(), port, PATIENCE))

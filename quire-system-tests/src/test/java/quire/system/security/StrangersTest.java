@@ -32,6 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.security.ClientLogin;
 import quire.security.Pem;
+import quire.security.TlsLibrary;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.SecureCluster;
@@ -45,8 +46,12 @@ class StrangersTest {
     private static final byte[] API_VERSIONS = StrangerAttack.request(ApiKeys.API_VERSIONS, 0, "");
 
     private final Path dir = Directories.temporary("quire-strangers");
-    private final SecureCluster cluster = new SecureCluster(dir.resolve("cluster"));
+    private final SecureCluster cluster = new SecureCluster(dir.resolve("cluster"), LoneNode.setting(library()));
     private final int port = cluster.layout.address(1).port();
+
+    TlsLibrary library() {
+        return TlsLibrary.BORINGSSL;
+    }
 
     @AfterAll
     void stop() {
@@ -64,6 +69,12 @@ class StrangersTest {
         } finally {
             close(strangers);
         }
+    }
+
+    @Test
+    void aNodeSaysWhichLibraryItUses() {
+        boolean isNative = library() == TlsLibrary.BORINGSSL && TlsLibrariesTest.hasBoringSsl();
+        assertThat(cluster.logs()).contains(isNative ? "TLS is by BoringSSL" : "TLS is by the JDK");
     }
 
     @Test

@@ -39,7 +39,10 @@ final class TestAuthority {
 
     /** Writes a node's certificate and key into the folder. */
     void issue(Path folder, String address, Duration validFor) throws GeneralSecurityException, IOException {
-        KeyPair own = newKey();
+        issue(folder, address, validFor, newKey());
+    }
+
+    void issue(Path folder, String address, Duration validFor, KeyPair own) throws GeneralSecurityException, IOException {
         byte[] names = der(SEQUENCE, der(0x87, InetAddress.ofLiteral(address).getAddress()));
         byte[] extension = der(SEQUENCE, HexFormat.of().parseHex("0603551d11"), der(4, names));
         String certificate = sign("node", own, validFor, extension);
