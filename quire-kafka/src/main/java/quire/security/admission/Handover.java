@@ -26,7 +26,7 @@ final class Handover extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Netty does this only for a connection that closes on a loop, and the TLS handler holds native memory until then. */
+    /** Netty does this only for a connection that a loop has taken, and the TLS handler holds native memory until then. */
     private static void dismantle(ChannelPipeline pipeline) {
         while (pipeline.first() != null) {
             pipeline.removeFirst();

@@ -99,22 +99,23 @@ class TlsHandlerTest {
     }
 
     @Test
-    void nativeMemoryIsFreedIfAConnectionClosesBetweenTwoLoops() throws Exception {
+    void nativeMemoryIsFreedIfTheServingLoopCannotTakeAConnection() throws Exception {
         assumeTrue(OpenSsl.isAvailable());
         SSLEngine engine = engine(TlsLibrary.BORINGSSL);
-        EventLoopGroup loop = GuardedPort.newLoop("handover");
+        EventLoopGroup loop = GuardedPort.newLoop("accepting");
+        EventLoopGroup serving = GuardedPort.newLoop("serving");
         var removed = new CountDownLatch(1);
-        var expelledOnTheWay = new ChannelInboundHandlerAdapter() {
+        var lostOnTheWay = new ChannelInboundHandlerAdapter() {
             @Override
             public void channelActive(ChannelHandlerContext context) {
                 var handover = new Handover();
                 context.pipeline().addFirst(handler(engine), handover);
-                handover.begin((SocketChannel) context.channel(), loop, _ -> {});
+                handover.begin((SocketChannel) context.channel(), serving, _ -> {});
             }
 
             @Override
             public void channelUnregistered(ChannelHandlerContext context) {
-                context.pipeline().firstContext().close();
+                serving.execute(context.channel().unsafe()::closeForcibly);
             }
 
             @Override
@@ -126,7 +127,7 @@ class TlsHandlerTest {
             var address = (InetSocketAddress) new ServerBootstrap()
                     .group(loop)
                     .channel(Transport.BEST.listening())
-                    .childHandler(expelledOnTheWay)
+                    .childHandler(lostOnTheWay)
                     .bind(HOST, 0)
                     .sync()
                     .channel()
@@ -134,9 +135,9 @@ class TlsHandlerTest {
             try (var _ = new Socket(HOST, address.getPort())) {
                 assertThat(removed.await(30, TimeUnit.SECONDS)).isTrue();
             }
-            loop.submit(() -> {}).sync();
             assertThat(ReferenceCountUtil.refCnt(engine)).isZero();
         } finally {
+            serving.shutdownGracefully(0, 1, TimeUnit.SECONDS);
             loop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         }
     }
