@@ -74,7 +74,8 @@ final class BoringSslEngines implements Engines {
     /** As Netty sets it up, it can neither show any other kind of key nor accept one from a peer. */
     static boolean takes(Key key) {
         return key instanceof RSAKey
-                || (key instanceof ECKey ec && CURVE_BITS.contains(ec.getParams().getOrder().bitLength()));
+                || (key instanceof ECKey ec
+                        && CURVE_BITS.contains(ec.getParams().getOrder().bitLength()));
     }
 
     /** A renewal can't free it, since another thread may be about to use it. Each engine keeps it for as long as it needs. */

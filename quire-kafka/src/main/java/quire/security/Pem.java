@@ -41,8 +41,7 @@ public final class Pem {
     static SSLContext context(List<X509Certificate> certificates, PrivateKey key, TrustManagerFactory trust)
             throws GeneralSecurityException, IOException {
         KeyStore store = emptyStore();
-        store.setKeyEntry(
-                "own", key, NO_PASSWORD, certificates.toArray(Certificate[]::new));
+        store.setKeyEntry("own", key, NO_PASSWORD, certificates.toArray(Certificate[]::new));
         var keys = KeyManagerFactory.getInstance("SunX509");
         keys.init(store, NO_PASSWORD);
         SSLContext context = SSLContext.getInstance("TLS");

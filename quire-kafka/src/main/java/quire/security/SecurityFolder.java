@@ -50,7 +50,9 @@ public final class SecurityFolder {
         Engines first = certificates.forNodes().contextAt(clock.instant()).engines(wanted);
         library = first instanceof BoringSslEngines ? TlsLibrary.BORINGSSL : TlsLibrary.JDK;
         whichLibrary = first.describe()
-                + (library == TlsLibrary.JDK || certificates.forClients().suitsBoringSsl() ? "" : ", but for clients by " + forClients().describe());
+                + (library == TlsLibrary.JDK || certificates.forClients().suitsBoringSsl()
+                        ? ""
+                        : ", but for clients by " + forClients().describe());
     }
 
     void reload() {

@@ -27,14 +27,14 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
 import quire.model.Batches;
 import quire.model.Quota;
 import quire.model.Topic;
 import quire.security.TlsLibrary;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Requests that are valid and small, but would cost a node far more than their size suggests. */
 class CostlyRequestsTest {
@@ -96,17 +96,18 @@ class CostlyRequestsTest {
     @EnumSource
     void tinyTlsRecordsCountAgainstTheRequestQuota(TlsLibrary library) throws IOException {
         try (var server = new SecureServer(KafkaConfig.Limits.USUAL, null, library);
-             RawClient client = server.connectAs("mallory")) {
-        server.broker.createTopic(LOOT, PARTITIONS);
-        server.setQuotas("mallory", Map.of(Quota.REQUESTS, 10L));
-        byte[] frame = client.frame(Requests.produce(LOOT, 0, batch("x".repeat(40_000))), PRODUCE_BY_NAME);
+                RawClient client = server.connectAs("mallory")) {
+            server.broker.createTopic(LOOT, PARTITIONS);
+            server.setQuotas("mallory", Map.of(Quota.REQUESTS, 10L));
+            byte[] frame = client.frame(Requests.produce(LOOT, 0, batch("x".repeat(40_000))), PRODUCE_BY_NAME);
 
-        for (int from = 0; from < frame.length; from += 8) {
-            client.write(Arrays.copyOfRange(frame, from, Math.min(frame.length, from + 8)));
+            for (int from = 0; from < frame.length; from += 8) {
+                client.write(Arrays.copyOfRange(frame, from, Math.min(frame.length, from + 8)));
+            }
+
+            assertThat(client.receive(ProduceResponseData.class).throttleTimeMs())
+                    .isPositive();
         }
-
-        assertThat(client.receive(ProduceResponseData.class).throttleTimeMs()).isPositive();
-}
     }
 
     @Test

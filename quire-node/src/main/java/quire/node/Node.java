@@ -2,6 +2,7 @@ package quire.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -30,7 +31,6 @@ import quire.model.Address;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.security.TlsLibrary;
-import java.util.Locale;
 import quire.storage.StoreStats;
 
 /** One running node: its engine, its front end, its HTTP port and, on a controller, its voter. */

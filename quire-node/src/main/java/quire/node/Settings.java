@@ -40,11 +40,12 @@ public final class Settings {
                     "",
                     "With `auth=scram`, the folder of certificates and operators' logins. Changes to its files take effect without a restart."));
 
-    public static final Setting<String> SECURITY_TLS = define(Setting.choice(
-            "security.tls",
-            "boringssl",
-            List.of("boringssl", "jdk"),
-            "With `auth=scram`, the TLS library. Where BoringSSL can't be used, the JDK's stands in, and the node says so as it starts."));
+    public static final Setting<String> SECURITY_TLS = define(
+            Setting.choice(
+                    "security.tls",
+                    "boringssl",
+                    List.of("boringssl", "jdk"),
+                    "With `auth=scram`, the TLS library. Where BoringSSL can't be used, the JDK's stands in, and the node says so as it starts."));
 
     public static final Setting<String> HTTP_HOSTS = define(Setting.text(
             "http.hosts",

@@ -20,8 +20,12 @@ final class Handover extends ChannelInboundHandlerAdapter {
             if (channel.isActive()) {
                 channel.deregister()
                         .addListener(_ -> serving.register(channel).addListener(registration -> {
-   if (registration.isSuccess()) { end(channel, service); } else { dismantle(channel.pipeline()); }
-}));
+                            if (registration.isSuccess()) {
+                                end(channel, service);
+                            } else {
+                                dismantle(channel.pipeline());
+                            }
+                        }));
             }
         });
     }

@@ -133,8 +133,9 @@ public final class TlsHandler extends SslHandler {
         boolean handshake = root instanceof SSLHandshakeException;
         // BoringSSL's own message doesn't say what was wrong with a certificate.
         Throwable detail = root.getCause() instanceof CertificateException unfit ? unfit : root;
-        String reason =
-                handshake ? String.valueOf(detail.getMessage()) : root.getClass().getSimpleName();
+        String reason = handshake
+                ? String.valueOf(detail.getMessage())
+                : root.getClass().getSimpleName();
         if (betweenNodes && handshake) {
             Audit.refusal("a would-be node", String.valueOf(context.channel().remoteAddress()), "connect", reason);
         } else {

@@ -11,10 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import quire.security.Pem;
-import java.util.Locale;
 import quire.security.TlsLibrary;
 import quire.security.Verifier;
 import quire.system.Await;
@@ -79,9 +79,7 @@ final class LoneNode implements AutoCloseable {
         arguments.addAll(List.of("--set", setting(library)));
         var builder = new ProcessBuilder(Distribution.command(arguments));
         builder.environment().merge("JAVA_OPTS", javaOptions, (inherited, own) -> inherited + " " + own);
-        process = Processes.start(builder
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile()));
+        process = Processes.start(builder.redirectErrorStream(true).redirectOutput(log.toFile()));
         Await.until("it listens or has given up", PATIENCE, () -> log().contains("is listening") || !isAlive());
         return this;
     }

@@ -42,7 +42,8 @@ final class TestAuthority {
         issue(folder, address, validFor, newKey());
     }
 
-    void issue(Path folder, String address, Duration validFor, KeyPair own) throws GeneralSecurityException, IOException {
+    void issue(Path folder, String address, Duration validFor, KeyPair own)
+            throws GeneralSecurityException, IOException {
         byte[] names = der(SEQUENCE, der(0x87, InetAddress.ofLiteral(address).getAddress()));
         byte[] extension = der(SEQUENCE, HexFormat.of().parseHex("0603551d11"), der(4, names));
         String certificate = sign("node", own, validFor, extension);

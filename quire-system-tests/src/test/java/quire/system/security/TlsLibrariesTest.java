@@ -77,8 +77,10 @@ class TlsLibrariesTest {
                     () -> wasUsual.folder().warnings().toString().contains("needs security.tls=jdk")
                             && !wasRare.folder().expiries().equals(before));
 
-            assertThat(meet(wasUsual, stillUsual, HOST) && meet(stillUsual, wasUsual, HOST)).isTrue();
-            assertThat(meet(wasRare, stillRare, HOST) && meet(stillRare, wasRare, HOST)).isTrue();
+            assertThat(meet(wasUsual, stillUsual, HOST) && meet(stillUsual, wasUsual, HOST))
+                    .isTrue();
+            assertThat(meet(wasRare, stillRare, HOST) && meet(stillRare, wasRare, HOST))
+                    .isTrue();
         }
     }
 
