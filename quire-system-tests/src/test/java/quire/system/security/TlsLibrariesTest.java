@@ -126,6 +126,8 @@ class TlsLibrariesTest {
         boolean met = dialling.handshakeFuture().isSuccess() && to.isOpen() && Tls.peerIs(to, HOST);
         from.pipeline().close();
         to.pipeline().close();
+        from.releaseOutbound();
+        to.releaseOutbound();
         return met;
     }
 
