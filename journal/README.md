@@ -58,6 +58,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [stored-bytes-for-the-cluster](stored-bytes-for-the-cluster.md): counting a tenant's bytes without visiting idle tenants
 - [tenant-ids](tenant-ids.md): why a new tenant sees nothing of a deleted one that had its name
 - [cost-of-security](cost-of-security.md): what TLS and logins cost
+- [boringssl](boringssl.md): a faster TLS library, which made logins cheaper and messages hardly at all
 
 ## Hostile tenants and strangers
 
