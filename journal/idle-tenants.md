@@ -38,6 +38,9 @@ offset can expire sooner than in Kafka, and some stay an hour longer. Commits th
 of a repeat: about 0.2 ms of the three engines' time. Holding repeats back so that several share a confirmation would save some of it, but would slow
 a client that commits synchronously in a loop. We didn't try that, nor the same for heartbeats, whose cost is mostly waking the coordinator's thread and the event loop.
 
+**A write that timed out** was missed at first, and found in review. The shard is read again without it, and it may then commit unseen. The next write used to
+find that out, since it names its offset. A repeat was acknowledged instead, and undone at the next loading. So after a failed write, repeats are written until one write has committed.
+
 ## An empty poll
 
 It takes about 20 µs, of which about two thirds are system calls. A poll with nothing to look at now makes no `Draft` or `Harvest`, and a loop keeps one

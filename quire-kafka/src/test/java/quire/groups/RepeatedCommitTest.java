@@ -18,7 +18,11 @@ import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchRespon
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.broker.Broker;
 import quire.broker.Outcome;
+import quire.groups.coordinator.Shards;
+import quire.kafka.InternalTopics;
+import quire.model.Topic;
 
 /** A commit that repeats the group's offsets writes nothing, and is answered as if it had. */
 class RepeatedCommitTest {
@@ -124,6 +128,33 @@ class RepeatedCommitTest {
         groups.broker.holdAppends(false);
         assertThat(first.join()).isNotEqualTo(Errors.NONE);
         assertThat(repeat.join()).isNotEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void itIsNotUndoneByAFailedWriteThatCommitsAfterTheShardWasReadAgain() {
+        groups.commit(5);
+        CompletableFuture<byte[]> late = new CompletableFuture<>();
+        groups.broker.appendFault = batch -> late.complete(batch.clone()) ? Outcome.UNAVAILABLE : Outcome.OK;
+        assertThat(groups.tryCommit(TOPIC, 1, 3).join()).isEqualTo(Errors.NOT_COORDINATOR);
+        assertThat(groups.committedOffset()).isEqualTo(5);
+
+        // As a write that timed out does, once its journal's followers are back.
+        Topic shards = groups.topic(InternalTopics.GROUPS);
+        CompletableFuture<Outcome> landed = new CompletableFuture<>();
+        groups.broker.append(
+                shards,
+                Shards.shardOf(GROUP, shards),
+                late.join(),
+                Broker.ANY_OFFSET,
+                result -> landed.complete(result.outcome()));
+        assertThat(landed.join()).isEqualTo(Outcome.OK);
+
+        eventually(() -> groups.tryCommit(TOPIC, 1, 5).join(), error -> error == Errors.NONE);
+        long appends = groups.broker.appends.get();
+        groups.commit(5);
+        assertThat(groups.broker.appends.get()).as("repeats are spared again").isEqualTo(appends);
+        groups.failOver();
+        assertThat(groups.committedOffset()).isEqualTo(5);
     }
 
     @Test

@@ -83,7 +83,7 @@ public final class GroupTurn {
         return library.runtime()
                 .scheduleWriteOperation("commit-offset", shard.partition, state -> {
                     var accepted = state.commitOffset(Library.caller(context), request);
-                    List<CoordinatorRecord> records = shard.leases().toWrite(accepted.records());
+                    List<CoordinatorRecord> records = shard.leases().toWrite(accepted.records(), shard.log.isInDoubt());
                     return new CoordinatorResult<>(records, new Commit(accepted.response(), !records.isEmpty()));
                 })
                 .exceptionally(failure -> CoordinatorOperationExceptionHelper.handleOperationException(

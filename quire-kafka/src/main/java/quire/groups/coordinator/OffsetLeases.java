@@ -26,9 +26,13 @@ final class OffsetLeases {
         this.offsets = offsets;
     }
 
-    /** What to write for a commit that the library has accepted: all of its records, or none. */
-    List<CoordinatorRecord> toWrite(List<CoordinatorRecord> commit) {
-        if (areAllCovered(commit)) {
+    /**
+     * What to write for a commit that the library has accepted: all of its records, or none.
+     *
+     * @param inDoubt the log may come to hold other offsets than the library's, which only a write would find out
+     */
+    List<CoordinatorRecord> toWrite(List<CoordinatorRecord> commit, boolean inDoubt) {
+        if (!inDoubt && areAllCovered(commit)) {
             return List.of();
         }
         for (CoordinatorRecord record : commit) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -137,6 +138,9 @@ public final class Shards implements Broker.Listener, AutoCloseable {
 
     private final class Shard {
         private final int index;
+        /** Outlives each loading, as its failed writes may. */
+        private final AtomicBoolean inDoubt = new AtomicBoolean();
+
         private @Nullable Tenure tenure;
         private volatile @Nullable HostedShard hosted;
         /** Completes when no earlier log of this shard has an append outstanding. */
@@ -165,7 +169,7 @@ public final class Shards implements Broker.Listener, AutoCloseable {
             }
             int attempt = ++loader.attempts;
             Runnable onLogFailure = () -> housekeeping.execute(() -> loadAgain(loader, attempt, null));
-            var log = new ShardLog(broker, loader.journal, topic, index, memory, housekeeping, onLogFailure);
+            var log = new ShardLog(broker, loader.journal, topic, index, memory, housekeeping, inDoubt, onLogFailure);
             var shard = new HostedShard(index, log, library, memory, catalog);
             hosted = shard;
             new ShardLoader(shard, library, catalog, loader.unloadable, failure -> loadAgain(loader, attempt, failure))

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
@@ -45,6 +46,7 @@ public final class ShardLog {
     private final ShardIndex index;
     private final SharedConfirmation confirmations;
     private final Runnable onFailure;
+    private final AtomicBoolean inDoubt;
     private final long startOffset;
     private final CompletableFuture<Void> settled = new CompletableFuture<>();
 
@@ -72,12 +74,14 @@ public final class ShardLog {
             int shard,
             GroupMemory memory,
             Executor housekeeping,
+            AtomicBoolean inDoubt,
             Runnable onFailure) {
         this.broker = broker;
         this.reader = new ShardReader(journal, topic, shard, housekeeping);
         this.memory = memory;
         this.confirmations = new SharedConfirmation(journal);
         this.onFailure = onFailure;
+        this.inDoubt = inDoubt;
         // In this order: a trim follows its copy, so the end then includes the whole copy.
         this.startOffset = journal.startOffset(topic.partitionId(shard));
         this.nextOffset = journal.nextOffset(topic.partitionId(shard));
@@ -206,11 +210,13 @@ public final class ShardLog {
             addToIndex(batch);
             broker.append(reader.topic(), reader.shard(), batch, expectedOffset, result -> {
                 if (result.outcome() != Outcome.OK) {
+                    inDoubt.set(true);
                     fail();
                 }
                 if (ended) {
                     committed.completeExceptionally(Errors.NOT_COORDINATOR.exception());
                 } else if (last) {
+                    inDoubt.set(false);
                     whenCommitted.run();
                     committed.complete(null);
                 }
@@ -245,6 +251,11 @@ public final class ShardLog {
     /** True if, at some time after the call, this log still held all that any coordinator had acknowledged. Any thread. */
     public CompletableFuture<Boolean> confirm() {
         return confirmations.next().thenApply(led -> led && !ended);
+    }
+
+    /** Whether an earlier loading's failed write may commit unseen. One of this loading's commits only if none did. */
+    public boolean isInDoubt() {
+        return inDoubt.get();
     }
 
     /** Gives the shard up, to be read afresh. Any thread. */

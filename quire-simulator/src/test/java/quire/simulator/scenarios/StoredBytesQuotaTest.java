@@ -87,7 +87,8 @@ class StoredBytesQuotaTest {
                 .findFirst()
                 .orElseThrow();
         cluster.await(elsewhere.trimVia(elsewhere.leader(), 10));
-        cluster.runFor(ofSeconds(2));
+        // By then that count is two seconds old.
+        cluster.runFor(ofSeconds(3).dividedBy(2));
 
         assertThat(first.produce("early").awaitOutcome()).isEqualTo(Outcome.UNAVAILABLE);
         cluster.runFor(ofSeconds(1).dividedBy(2));
