@@ -96,6 +96,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [catalog-cache](catalog-cache.md): a restart shouldn't pull the whole catalog
 - [clients-that-come-early](clients-that-come-early.md): most of a stall was clients backing off
 - [stalls-of-a-restart](stalls-of-a-restart.md): where the time goes in a failover and a handover
+- [failover-with-the-pool](failover-with-the-pool.md): a benchmark that waited for empty journals, and stalls before and after partitions could move
 - [a-restart-at-peak-load](a-restart-at-peak-load.md): four reasons why a returning node stalled hot partitions
 - [timing-a-failover](timing-a-failover.md): a metric that includes detection, when idle nodes say nothing
 - [commits-of-a-restart](commits-of-a-restart.md): which requests can wait to share a commit

@@ -9,6 +9,8 @@ import time
 from .cluster import until
 
 TOPIC = b"bystander"
+# They are born in eights, and these have more leaders than one node replicates with.
+PARTITIONS = 64
 PAUSE_SECONDS = 0.01
 SLOWEST = "a bystander's slowest write, ms"
 REFUSED = "a bystander's refused writes"
@@ -37,7 +39,7 @@ def journals_of_topic(cluster):
     """Creates the topic if need be, and returns each partition's journal."""
     path = "/api/topic?name=" + TOPIC.decode()
     if not cluster.ask(1, path):
-        subprocess.run([cluster.options.quire, "topic", "create", TOPIC, "--partitions", "20",
+        subprocess.run([cluster.options.quire, "topic", "create", TOPIC, "--partitions", str(PARTITIONS),
                         "--bootstrap", cluster.bootstrap], check=True, stdout=subprocess.DEVNULL)
     return [row["journal"] for row in json.loads(until("the topic", lambda: cluster.ask(1, path)))["partitions"]]
 
