@@ -39,7 +39,8 @@ about 50 classes from outside the archive as they took over, so for series 2 the
 halved those classes, and the difference was 22 ms. But it was the old build that got slower between the series, so no gain is shown.
 
 The whole machine's CPU time was the same for both builds in series 1, and **a fifth higher for the new one in series 2**, which had other
-changes too. That is not explained here.
+changes too. One pair of runs on seven nodes agreed: 2.0 and 2.7 cores, with a quiet p99 of 26 and 13 ms. The likely cause is that event loops
+now rest only on a machine that is nearly full, but I didn't test that change alone.
 
 ## Pauses and cuts
 
