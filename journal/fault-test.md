@@ -59,3 +59,10 @@ quiet partitions, on a newer build and with the machine less busy. They passed, 
 
 **What is thin.** A partition goes home after a quiet minute under one leader, which frequent faults seldom allow, so only two of the campaigns above saw that happen.
 `retention.bytes`, quotas and accepted loss across pieces are left to the simulator.
+
+## An empty answer during a slow move
+
+The first full run with `EMPTY_READ_IS_TRUE` broke it in two campaigns of twenty, four times in all. Each was a lone fetch at a new leader
+whose handoff took about a second, because of a slow disk or a cut. After its 300 ms of waiting the fetch was answered with the end that it
+had last been told, no records and no error. No client loses its place that way, but the promise is a retriable error. The front end now
+refuses such a fetch, and `MovingPartitionTest` has the case. The check and the campaigns are unchanged.

@@ -203,6 +203,17 @@ class MovingPartitionTest {
     }
 
     @Test
+    void aFetchThatHasWaitedInVainForAMoveIsRefusedRatherThanToldThatThereIsNothingToRead() {
+        write(producer, ORDERS, 0, batch("paid"));
+        consumer.call(fetch(topic, 0), FetchResponseData.class);
+        node.broker.beginMove(topic, 0, 1);
+
+        var fetched = partitions(consumer.call(fetch(topic, 0), FetchResponseData.class));
+
+        assertThat(Errors.forCode(fetched.getFirst().errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void aDeposedLeaderRefusesAParkedFetchThoughItsPartitionHasOnceMoved() {
         node.broker.finishMove(node.broker.beginMove(topic, 0, 1));
         consumer.send(fetch(topic, 0));

@@ -33,6 +33,7 @@ final class Draft {
     private final List<Cursor> early = new ArrayList<>(0);
     private @Nullable DivergenceChecks checks;
     private boolean refusesAny;
+    private boolean hasWaitedForEarlyCursors;
 
     /** @param full whether the reply must list every partition, rather than only those with news */
     Draft(Session session, Harvest harvest, boolean full) {
@@ -51,6 +52,11 @@ final class Draft {
 
     boolean hasEarlyCursors() {
         return !early.isEmpty();
+    }
+
+    /** Those that are still early at the end are refused rather than listed as empty. A session's are refused next time. */
+    void giveUpOnEarlyCursors() {
+        hasWaitedForEarlyCursors = true;
     }
 
     void examineQueuedCursors() {
@@ -210,7 +216,11 @@ final class Draft {
     /** The reply to a full fetch may leave out no partition, so it repeats what the client last heard, if anything. */
     private void putOffEarlyCursors() {
         for (Cursor cursor : early) {
-            if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
+            boolean isListedAsEmpty =
+                    cursor.portion == null ? full : cursor.portion.records == null && !cursor.portion.isRefused();
+            if (cursor.earlyUntilNanos != 0 && hasWaitedForEarlyCursors && isListedAsEmpty) {
+                fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
+            } else if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
                 session.enqueue(cursor);
                 if (full && cursor.toldNextOffset >= 0) {
                     Portion unchanged = portionOf(cursor);

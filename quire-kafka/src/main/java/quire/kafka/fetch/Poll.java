@@ -119,6 +119,11 @@ final class Poll implements Runnable {
         exchange.finishWithoutReply();
     }
 
+    private void giveUpOnArrivals() {
+        draft().giveUpOnEarlyCursors();
+        expire();
+    }
+
     private void expire() {
         due = true;
         if (state == State.PARKED) {
@@ -163,7 +168,7 @@ final class Poll implements Runnable {
             answer();
         } else {
             if (draft.hasEarlyCursors() && earlyDeadline == null) {
-                earlyDeadline = new Alarms.Alarm(this::expire);
+                earlyDeadline = new Alarms.Alarm(this::giveUpOnArrivals);
                 loop.alarms().set(earlyDeadline, Directory.EARLY_MILLIS);
             }
             park();
