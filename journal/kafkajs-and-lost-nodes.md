@@ -16,3 +16,26 @@ and say that no settings are enough. The test's limit and workload stayed as the
 After a plain kill, a kafkajs consumer with default settings took 30.4 to 30.9 s when the dead node was its coordinator,
 and 0.9 s otherwise. It doesn't look for the new coordinator until it has crashed, and then joins as a new member, so the
 group waits out the old member's 30 s session. The broker could cut that short only by evicting a member that may be alive.
+
+## A consumer that would not stop
+
+Later the test failed once because the wrapped consumer, having received and committed everything, did not exit within
+60 s of SIGTERM. It had started while node 3 was down. After the node's return, a fetch was rightly refused 3 ms after
+two journals went back to that node. Going by the other clients' logs, SIGTERM came about 0.4 s after that.
+
+The refusal makes kafkajs 2.2.4 fetch metadata. If the list of nodes has changed, it waits for its open long polls and then
+makes new fetchers, without checking whether it was told to stop meanwhile. Those get an empty result at once and ask again,
+never yielding to the event loop, so not even a timer could rescue the process. `client.js` guarded its plain consumer
+against this, but the wrapper did not.
+
+To reproduce it we started consumers while a node was frozen, resumed the node, ran `quire topic move`, and sent SIGTERM
+30 ms after the refusal.
+
+| wrapper | list of nodes | result |
+|---|---|---|
+| Disconnects at once | changed | 5 of 5 were still running after 5 s, each using a whole core. |
+| Disconnects at once | unchanged, no node frozen | 5 of 5 exited in 0.5 s. |
+| Disconnects when a fetch starts, or after a crash | changed | 5 of 5 exited in 0.6 to 0.9 s. |
+
+The wrapper now does the last, also when it drops a consumer after a timeout, where the source shows the same race. The
+broker and the test's limits and workload stayed as they were.

@@ -41,26 +41,40 @@ exports.producer = (config, producerConfig) => {
 exports.consumer = (config, consumerConfig, run) => {
   const next = clients(config)
   let current
+  let restart
   function start() {
-    const consumer = (current = next().consumer({
+    const consumer = next().consumer({
       ...consumerConfig,
       maxWaitTimeInMs: 500,
       heartbeatInterval: 1000,
       // The group waits this long for a dropped consumer that could not say goodbye.
       sessionTimeout: 6000,
       retry: { retries: 0, restartOnFailure: async () => false },
-    }))
-    const replace = () => {
-      if (current === consumer) {
+    })
+    const event = name => new Promise(resolve => consumer.on(consumer.events[name], resolve))
+    const ended = new Promise(resolve => {
+      event('CRASH').then(resolve)
+      run(consumer).catch(resolve)
+    })
+    // Told to stop while it replaces its fetchers, after the list of nodes has changed, kafkajs spins for ever and blocks
+    // the whole process. It starts no fetch during a replacement, so the start of one is a safe moment.
+    const stop = () => Promise.race([event('FETCH_START'), ended]).then(() => consumer.disconnect())
+    const client = (current = { disconnect: stop })
+    Promise.race([event('REQUEST_TIMEOUT'), ended]).then(() => {
+      if (current === client) {
         current = undefined
-        drop(consumer)
-        setTimeout(start, 200)
+        drop(client)
+        restart = setTimeout(start, 200)
       }
-    }
-    consumer.on(consumer.events.REQUEST_TIMEOUT, replace)
-    consumer.on(consumer.events.CRASH, replace)
-    run(consumer).catch(replace)
+    })
   }
   start()
-  return { disconnect: async () => current?.disconnect() }
+  return {
+    async disconnect() {
+      const last = current
+      current = undefined
+      clearTimeout(restart)
+      await last?.disconnect()
+    },
+  }
 }
