@@ -82,8 +82,8 @@ before single requests.
 
 Two runs that were meant to last an hour ended after 55 and 40 minutes, and 920,000 requests, when Kafka ran out of open files.
 The likely cause is that it first clears away deleted topics 30 s after a start, and the test restarts it more often than that.
-It is now told to begin after a second, and held about 490 files through a later six-minute run. No run has yet lasted an
-unbroken hour.
+It is now told to begin after a second, and held about 490 files through a later six-minute run. A later run, with
+partitions moving, did last an unbroken hour: [its figures](figures-for-moving-partitions.md#safety).
 
 The first run found the race that is described above. The second found that ConsumerGroupDescribe, pipelined behind DeleteTopics,
 could still name the deleted topic in a member's assignment, because the coordinator hears of deletions on another thread. I
