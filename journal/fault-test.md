@@ -66,3 +66,11 @@ The first full run with `EMPTY_READ_IS_TRUE` broke it in two campaigns of twenty
 whose handoff took about a second, because of a slow disk or a cut. After its 300 ms of waiting the fetch was answered with the end that it
 had last been told, no records and no error. No client loses its place that way, but the promise is a retriable error. The front end now
 refuses such a fetch, and `MovingPartitionTest` has the case. The check and the campaigns are unchanged.
+
+## A batch that overtook another at a move
+
+In the next full run, a new Java producer's second batches got offset 0 in two partitions of a topic whose name had just been reused, while they
+moved during a one-way cut. Its first batches were never acknowledged, so the producer never closed, and the checker called the unread ones lost.
+The history doesn't hold producer ids, so the cause is an inference: the id was older than the topic, which lets a producer start anywhere, the old
+leader refused the first batch, and the new one knew nothing of that. `MoveTest` shows that this could happen. A piece now refuses such a batch, retriably, for
+its first second. That narrows the gap and doesn't close it: a second batch that first arrives later, with the first still unanswered, can overtake as it can at a failover.

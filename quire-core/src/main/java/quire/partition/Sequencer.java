@@ -61,7 +61,9 @@ public final class Sequencer {
             if (sequence != 0 && producerId >= firstNewProducerId && !mayBeForgotten) {
                 return Refusal.OUT_OF_ORDER;
             }
-            return turnedAway.wouldOvertake(key, sequence) ? Refusal.OVERTAKING : fresh;
+            boolean mayOvertake = turnedAway.wouldOvertake(key, sequence)
+                    || (sequence != 0 && turnedAway.hasJustArrived(partitionId));
+            return mayOvertake ? Refusal.OVERTAKING : fresh;
         }
         if (Batches.producerEpoch(batch) != history.epoch()) {
             return Batches.producerEpoch(batch) < history.epoch()
@@ -86,6 +88,10 @@ public final class Sequencer {
             producers.put(
                     key, ProducerHistory.after(historyOf(key), batch.bytes(), entry.position(), entry.timeMillis()));
         }
+    }
+
+    public void continued(long pieceId) {
+        turnedAway.noteArrival(pieceId);
     }
 
     /** Lets go of what the committed state now knows. */

@@ -22,10 +22,13 @@ public final class TurnedAway {
 
     private static final long MEMORY_NANOS = 5_000_000_000L;
 
+    private static final long ARRIVAL_NANOS = 1_000_000_000L;
+
     private record Refusal(String tenant, int sequence, long atNanos) {}
 
     private final LinkedHashMap<ProducerKey, Refusal> earliest = new LinkedHashMap<>();
     private final Map<String, SequencedSet<ProducerKey>> byTenant = new HashMap<>();
+    private final LinkedHashMap<Long, Long> arrivals = new LinkedHashMap<>();
     private final LongSupplier elapsedNanos;
 
     public TurnedAway(LongSupplier elapsedNanos) {
@@ -44,6 +47,20 @@ public final class TurnedAway {
                 forget(earliest.firstEntry().getKey());
             }
         }
+    }
+
+    /** The piece has just been continued here. Its last leader may have turned any producer's batch away. */
+    void noteArrival(long pieceId) {
+        long nowNanos = elapsedNanos.getAsLong();
+        while (!arrivals.isEmpty() && nowNanos - arrivals.firstEntry().getValue() >= ARRIVAL_NANOS) {
+            arrivals.pollFirstEntry();
+        }
+        arrivals.putLast(pieceId, nowNanos);
+    }
+
+    /** A batch that is refused here is sent again only after those before it, so a short while is enough. */
+    boolean hasJustArrived(long pieceId) {
+        return arrivals.get(pieceId) instanceof Long atNanos && elapsedNanos.getAsLong() - atNanos < ARRIVAL_NANOS;
     }
 
     /** If not, the refusal is forgotten. */

@@ -165,6 +165,17 @@ class SequencerTest {
         assertThat(restored.producers().size()).isEqualTo(1);
     }
 
+    @Test
+    void aProducerMayStartAnywhereOnlyOnceAPieceHasBeenHereForASecond() {
+        firstNewProducerId = 100;
+        leader.continued(ORDERS);
+        assertThat(send(7, 0, 40, 1)).isEqualTo(Sequencer.Refusal.OVERTAKING);
+
+        nowNanos += 1_000_000_000L;
+
+        assertThat(send(7, 0, 40, 1)).isEqualTo(new Fresh(0));
+    }
+
     private Sequencer.Verdict send(long producer, int epoch, int sequence, int count) {
         byte[] bytes = batch(producer, epoch, sequence, count);
         Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, firstNewProducerId);

@@ -128,6 +128,10 @@ public final class WritePath {
         sequencer.committed(entry, batch);
     }
 
+    public void onContinued(long pieceId) {
+        sequencer.continued(pieceId);
+    }
+
     public void answerCommitted() {
         inFlight.answerCommitted();
     }

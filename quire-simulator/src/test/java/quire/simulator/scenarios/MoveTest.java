@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import quire.broker.Outcome;
+import quire.model.AdminCommand;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.protocol.ControlMessage;
@@ -204,6 +205,25 @@ class MoveTest {
 
         assertThat(again.awaitOutcome()).isNotEqualTo(Outcome.OK);
         assertThat(again.latency()).isLessThan(ofMillis(100));
+    }
+
+    @Test
+    void aProducerThatMayStartAnywhereDoesNotOvertakeItsOwnBatchAtAMove() {
+        cluster.administer(new AdminCommand.ReserveProducerIds(10));
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+        SimulatedPartition reborn = cluster.createPartition("acme.orders");
+        reborn.moveTo(cluster.topology().journals().stream()
+                .filter(row -> row.kind() == JournalKind.QUIET && row.id() != reborn.journal())
+                .findFirst()
+                .orElseThrow()
+                .id());
+
+        assertThat(reborn.produce(Content.idempotent("second", 7, 1)).awaitOutcome())
+                .isEqualTo(Outcome.UNAVAILABLE);
+        assertThat(reborn.produce(Content.idempotent("first", 7, 0)).awaitAcknowledged())
+                .isZero();
+        assertThat(reborn.produce(Content.idempotent("second", 7, 1)).awaitAcknowledged())
+                .isEqualTo(1);
     }
 
     private int clientEpoch() {
