@@ -83,6 +83,16 @@
       <version>3.27.3</version>
       <scope>test</scope>
     </dependency>
+    <!-- For @ExpectedToFail, on the tests of known issues. Its own dependencies are an older JUnit. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion><groupId>*</groupId><artifactId>*</artifactId></exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <build>

@@ -137,3 +137,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [sealing-and-continuing](sealing-and-continuing.md): pieces' ids, publishing routes, and what a seal freezes
 - [clients-during-a-move](clients-during-a-move.md): writes waited 30 ms at a move, but a consumer with other partitions waited 530
 - [figures-for-moving-partitions](figures-for-moving-partitions.md): balance, delay at the target and a full link, with the runs that missed
+
+## Bugs of the last review
+
