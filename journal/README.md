@@ -140,3 +140,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 
 ## Bugs of the last review
 
+- [drained-on-a-starting-nodes-word](drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
+- [a-drained-node-that-came-back](a-drained-node-that-came-back.md): a pause undid a finished decommission

@@ -2,6 +2,9 @@ package quire.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Mixin;
 import quire.http.ApiClient;
 import quire.http.ClusterReport;
@@ -12,6 +15,7 @@ import quire.model.NodeInfo;
 /** The HTTP API of a cluster, through whichever of the bootstrap nodes is best placed to answer. */
 final class ClusterApi {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
     @Mixin
@@ -29,12 +33,55 @@ final class ClusterApi {
         this.bootstrap = bootstrap;
     }
 
+    /** May be out of date, if none of the bootstrap nodes reaches a controller. */
     ClusterReport cluster() {
         return call(ApiClient::cluster);
     }
 
-    ClusterReport.Node node(int id) {
-        return cluster().node(id).orElseThrow(() -> noSuchNode(id));
+    /** For whatever says "done" or "there is none". It waits out an election, and then fails. */
+    ClusterReport currentCluster() {
+        return Poll.forValue(ELECTION_TIMEOUT, () -> Optional.of(cluster()).filter(ClusterReport::current))
+                .orElseThrow(ClusterApi::unconfirmed);
+    }
+
+    /** For a command that shows what a node knows, since that helps in an outage, but mustn't succeed on it. */
+    static void requireCurrent(ClusterReport cluster) {
+        if (!cluster.current()) {
+            throw unconfirmed();
+        }
+    }
+
+    private static CommandFailure unconfirmed() {
+        return new CommandFailure(
+                CommandFailure.UNREACHABLE,
+                "no controller answers the node that was asked, so it may be out of date; see `quire status`");
+    }
+
+    /**
+     * Waits until nothing is in the way in a report that a controller has confirmed. Fails if the node's duty is changed
+     * meanwhile.
+     */
+    void awaitDuty(
+            int id,
+            NodeInfo.Duty duty,
+            String goal,
+            Patience patience,
+            Function<ClusterReport, List<String>> inTheWay) {
+        patience.await("node " + id + " " + goal, this::cluster, cluster -> {
+            if (!cluster.current()) {
+                return List.of("no controller answers node " + cluster.askedNode());
+            }
+            // Only decommissioning takes a node off the list.
+            NodeInfo.Duty found = cluster.node(id).map(ClusterReport.Node::duty).orElse(NodeInfo.Duty.DECOMMISSION);
+            if (found != duty) {
+                throw new CommandFailure("the duty of node " + id + " has been changed to " + Table.word(found));
+            }
+            return inTheWay.apply(cluster);
+        });
+    }
+
+    static ClusterReport.Node node(int id, ClusterReport cluster) {
+        return cluster.node(id).orElseThrow(() -> noSuchNode(id));
     }
 
     static CommandFailure noSuchNode(int id) {

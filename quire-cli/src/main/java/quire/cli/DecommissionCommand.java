@@ -34,10 +34,11 @@ final class DecommissionCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterReport.Node before = api.node(id);
+        ClusterReport.Node before = ClusterApi.node(id, api.currentCluster());
         api.setDuty(id, Duty.DECOMMISSION);
         if (!detach) {
-            patience.await("node " + id + " to be drained", api::cluster, cluster -> progress(cluster, before.holds()));
+            api.awaitDuty(
+                    id, Duty.DECOMMISSION, "to be drained", patience, cluster -> progress(cluster, before.holds()));
         }
         String advice = before.controller()
                 ? "It is still one of the controllers, which have less to spare if you stop it."

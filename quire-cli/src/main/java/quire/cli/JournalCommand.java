@@ -48,6 +48,7 @@ final class JournalCommand {
         public void run() {
             ClusterReport cluster = api.cluster();
             if (node != null && cluster.node(node).isEmpty()) {
+                ClusterApi.requireCurrent(cluster);
                 throw ClusterApi.noSuchNode(node);
             }
             List<Journal> journals = cluster.journals().stream()
@@ -55,6 +56,7 @@ final class JournalCommand {
                     .filter(journal -> !unhealthy || journal.health() != ClusterReport.Health.HEALTHY)
                     .toList();
             output.print(journals, () -> table(journals));
+            ClusterApi.requireCurrent(cluster);
         }
     }
 
@@ -74,8 +76,10 @@ final class JournalCommand {
 
         @Override
         public void run() {
-            Details details = Details.of(id, api.cluster());
+            ClusterReport cluster = api.cluster();
+            Details details = Details.of(id, cluster);
             output.print(details, details::forPeople);
+            ClusterApi.requireCurrent(cluster);
         }
     }
 
@@ -117,7 +121,7 @@ final class JournalCommand {
                         Map.of("journals", List.of(), "lossAccepted", true), () -> "Moved partitions may now go on.");
                 return;
             }
-            List<Journal> journals = chosen(api.cluster());
+            List<Journal> journals = chosen(api.currentCluster());
             System.err.println(table(journals) + "\n");
             System.err.printf(
                     """
@@ -169,7 +173,10 @@ final class JournalCommand {
             Journal journal = cluster.journals().stream()
                     .filter(each -> each.id() == id)
                     .findFirst()
-                    .orElseThrow(() -> new CommandFailure("there is no journal " + id + "; see `quire journal list`"));
+                    .orElseThrow(() -> {
+                        ClusterApi.requireCurrent(cluster);
+                        return new CommandFailure("there is no journal " + id + "; see `quire journal list`");
+                    });
             List<Replica> replicas = journal.replicas().stream()
                     .map(node -> new Replica(
                             node,

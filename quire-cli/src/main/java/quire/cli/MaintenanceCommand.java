@@ -2,6 +2,7 @@ package quire.cli;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -26,6 +27,10 @@ final class MaintenanceCommand {
         @Mixin
         Output output;
 
+        void await(Duty duty, String goal, Function<ClusterReport.Node, List<String>> inTheWay) {
+            api.awaitDuty(id, duty, goal, waiting.patience, cluster -> inTheWay.apply(ClusterApi.node(id, cluster)));
+        }
+
         void print(Duty duty, String forPeople) {
             output.print(Map.of("node", id, "duty", duty), () -> "Node " + id + " " + forPeople + ".");
         }
@@ -40,7 +45,7 @@ final class MaintenanceCommand {
         public void run() {
             api.setDuty(id, Duty.MAINTENANCE);
             if (waiting.isWanted()) {
-                waiting.patience.await("node " + id + " to hand over", () -> api.node(id), Enable::duties);
+                await(Duty.MAINTENANCE, "to hand over", Enable::duties);
                 SafeToStopCommand.await(id, api, waiting.patience);
             }
             print(
@@ -65,7 +70,7 @@ final class MaintenanceCommand {
         public void run() {
             api.setDuty(id, Duty.NORMAL);
             if (waiting.isWanted()) {
-                waiting.patience.await("node " + id + " to catch up", () -> api.node(id), Disable::arrears);
+                await(Duty.NORMAL, "to catch up", Disable::arrears);
             }
             print(Duty.NORMAL, waiting.isWanted() ? "is back in service" : "is returning to service");
         }

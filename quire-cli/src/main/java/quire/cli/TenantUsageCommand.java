@@ -32,7 +32,9 @@ final class TenantUsageCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         var totals = new TreeMap<String, Usage>();
-        for (ClusterReport.Node node : api.cluster().nodes()) {
+        boolean complete = true;
+        ClusterReport cluster = api.cluster();
+        for (ClusterReport.Node node : cluster.nodes()) {
             try {
                 new TenantClient(api.of(Bootstrap.parse(node.address())))
                         .usage(tenant)
@@ -40,6 +42,7 @@ final class TenantUsageCommand implements Callable<Integer> {
                         .forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
             } catch (IOException _) {
                 System.err.println("Node " + node.id() + " doesn't answer, so its share is missing.");
+                complete = false;
             }
         }
         output.print(totals.values(), () -> {
@@ -54,6 +57,7 @@ final class TenantUsageCommand implements Callable<Integer> {
                             usage.storedBytes()));
             return table;
         });
-        return 0;
+        ClusterApi.requireCurrent(cluster);
+        return complete ? 0 : CommandFailure.FAILED;
     }
 }

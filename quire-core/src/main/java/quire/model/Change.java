@@ -11,6 +11,7 @@ public sealed interface Change {
 
     record PutNode(NodeInfo node) implements Change {}
 
+    /** Its id is kept among the {@linkplain ClusterState#retiredNodes retired}. */
     record RemoveNode(int node) implements Change {}
 
     record PutJournal(JournalRow row) implements Change {}

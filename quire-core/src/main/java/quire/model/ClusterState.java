@@ -3,7 +3,9 @@ package quire.model;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ public final class ClusterState {
     private volatile long clusterId;
     private volatile long version;
     private volatile long nextProducerId;
+    private volatile Set<Integer> retiredNodes = Set.of();
     private Receipts receipts = new Receipts();
     private Lineage lineage = Lineage.EMPTY;
     private PieceAudit audit = PieceAudit.NONE;
@@ -60,6 +63,11 @@ public final class ClusterState {
         return nextProducerId;
     }
 
+    /** The nodes that were decommissioned and have left the topology. Silence doesn't prove that one is gone for good. */
+    public Set<Integer> retiredNodes() {
+        return retiredNodes;
+    }
+
     /** For the advancing thread only. */
     public Receipts receipts() {
         return receipts;
@@ -94,6 +102,7 @@ public final class ClusterState {
         List<Route> moved = set.changes().stream()
                 .flatMap(change -> change instanceof Change.PutRoute(Route route) ? Stream.of(route) : Stream.empty())
                 .toList();
+        retiredNodes = retiredAfter(set.changes());
         publish(topologyAfter(set.changes()), routing.routes().with(moved), moved);
         for (Change change : set.changes()) {
             switch (change) {
@@ -139,6 +148,18 @@ public final class ClusterState {
         catalog.replaceRoutes(routes, differing);
     }
 
+    private Set<Integer> retiredAfter(List<Change> changes) {
+        var retired = new TreeSet<>(retiredNodes);
+        for (Change change : changes) {
+            switch (change) {
+                case Change.PutNode(NodeInfo node) -> retired.remove(node.id());
+                case Change.RemoveNode(int node) -> retired.add(node);
+                default -> {}
+            }
+        }
+        return Collections.unmodifiableSet(retired);
+    }
+
     private Topology topologyAfter(List<Change> changes) {
         var nodes = new TreeMap<>(topology().nodes());
         var journals = new ArrayList<>(topology().journals());
@@ -182,7 +203,8 @@ public final class ClusterState {
                                 .structs(routes.all(), Route::write)
                                 .struct(catalog, catalogWriter)
                                 .structs(included.all(), Receipt::write)
-                                .struct(audit, PieceAudit::write))
+                                .struct(audit, PieceAudit::write)
+                                .list(List.copyOf(retiredNodes), (node, o) -> o.int32(node)))
                 .toArray();
     }
 
@@ -220,6 +242,7 @@ public final class ClusterState {
         moved.forEach(observer::routeChanged);
         receipts = Receipts.of(in.structs(Receipt::read));
         audit = in.struct(PieceAudit::read);
+        retiredNodes = Collections.unmodifiableSet(new TreeSet<>(in.list(ByteReader::int32)));
         version = newVersion;
         return true;
     }

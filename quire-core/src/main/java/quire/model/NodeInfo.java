@@ -31,7 +31,7 @@ public record NodeInfo(Member member, Address address, String rack, Liveness liv
         NORMAL(0),
         /** Keeps its replicas, but leads nothing and stays out of the in-sync sets. */
         MAINTENANCE(1),
-        /** Gives its replicas to other nodes, and is forgotten once it has none and is stopped. */
+        /** Gives its replicas to other nodes, and leaves the topology once it has none and is stopped. */
         DECOMMISSION(2);
 
         private final int code;

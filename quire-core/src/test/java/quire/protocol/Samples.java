@@ -71,7 +71,8 @@ final class Samples {
             List<Route> routes,
             CatalogRows catalog,
             List<Receipt> receipts,
-            PieceAudit audit) {}
+            PieceAudit audit,
+            List<Integer> retiredNodes) {}
 
     final Set<Class<?>> recordsMet = new HashSet<>();
     private final int listItems;

@@ -52,6 +52,8 @@ final class Diagnosis {
         Integer controller = controller();
         if (controller == null) {
             grave.add(whyNoController());
+        } else if (!survey.current()) {
+            lesser.add("no controller answers node " + askedNode + ", so what it says here may be out of date");
         }
         boolean hasMetadata = !survey.topology().nodes().isEmpty();
         checkWrites(journals);
@@ -62,6 +64,7 @@ final class Diagnosis {
                 !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
                 Stream.concat(grave.stream(), lesser.stream()).toList(),
                 askedNode,
+                survey.current(),
                 controller,
                 hasMetadata ? catalog.topics().size() : null,
                 hasMetadata ? catalog.partitionCount() : null,
@@ -131,7 +134,7 @@ final class Diagnosis {
                 Objects.toString(survey.addresses().get(id), ""),
                 known == null ? "" : known.rack(),
                 stateOf(known, report),
-                known == null ? NodeInfo.Duty.NORMAL : known.duty(),
+                survey.duty(id),
                 survey.controllers().contains(id),
                 (int) journals.stream()
                         .filter(j -> Objects.equals(j.leader(), id))

@@ -42,7 +42,10 @@ final class Metrics {
         metrics.out.counter("quire.peer.sent.bytes", node.peerSentBytes(), "Sent to other nodes, mostly to replicate.");
         report.engine().replicas().forEach(replica -> metrics.journal(replica, cluster));
         metrics.storage(report.storage());
-        metrics.cluster(cluster);
+        // Zeroes from a starting node would pass for an empty, healthy cluster.
+        if (cluster.version() > 0) {
+            metrics.cluster(cluster);
+        }
         if (node.tls() instanceof Tls tls) {
             metrics.security(tls.folder());
         }

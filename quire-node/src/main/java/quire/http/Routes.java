@@ -92,12 +92,11 @@ final class Routes {
     }
 
     private StopCheck safeToStop(int id) {
-        boolean current = node.broker().sync().join();
         Survey survey = Survey.take(node);
-        if (current && !survey.addresses().containsKey(id)) {
+        if (survey.current() && !survey.addresses().containsKey(id)) {
             throw new ApiException(ApiException.NOT_FOUND, "there is no node " + id);
         }
-        return StopCheck.of(id, survey, current);
+        return StopCheck.of(id, survey, survey.current());
     }
 
     private static NodeInfo.Duty duty(Request request) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executors;
 import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.model.Address;
+import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
@@ -23,24 +25,57 @@ import quire.storage.Store;
  *
  * @param addresses of every node that is known
  * @param reports from those that answered
+ * @param retired see {@link ClusterState#retiredNodes}
+ * @param current whether a controller confirmed the topology after the reports had come
  */
 record Survey(
         Topology topology,
         List<Integer> controllers,
         SortedMap<Integer, Address> addresses,
-        Map<Integer, NodeReport> reports) {
+        Map<Integer, NodeReport> reports,
+        Set<Integer> retired,
+        boolean current) {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
     private static final Duration PATIENCE_WITH_THE_FENCED = Duration.ofMillis(500);
 
-    /** Blocks while it asks all the nodes at once. */
+    /** Of a confirmed topology from which no node has retired. */
+    Survey(
+            Topology topology,
+            List<Integer> controllers,
+            SortedMap<Integer, Address> addresses,
+            Map<Integer, NodeReport> reports) {
+        this(topology, controllers, addresses, reports, Set.of(), true);
+    }
+
+    /** Blocks while it asks the controller, and all the nodes at once. */
     static Survey take(NodeView self) {
-        Topology topology = self.broker().cluster().topology();
+        boolean hasController = self.broker().sync().join();
+        Map<Integer, NodeReport> reports = askAll(self);
+        // Again, or the report of a node that has restarted meanwhile would vouch for what its last run had in sync.
+        boolean current = hasController && self.broker().sync().join();
+        ClusterState cluster = self.broker().cluster();
+        Topology topology = cluster.topology();
+        return new Survey(
+                topology,
+                List.copyOf(self.controllers().keySet()),
+                addresses(self, topology),
+                reports,
+                cluster.retiredNodes(),
+                current);
+    }
+
+    private static SortedMap<Integer, Address> addresses(NodeView self, Topology topology) {
         var addresses = new TreeMap<>(self.controllers());
         topology.nodes().forEach((id, node) -> addresses.put(id, node.address()));
+        return addresses;
+    }
+
+    private static Map<Integer, NodeReport> askAll(NodeView self) {
+        Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
         int ownId = self.broker().nodeId();
         try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
-            addresses.forEach((id, address) -> {
+            addresses(self, topology).forEach((id, address) -> {
                 NodeInfo known = topology.node(id);
                 Duration patience = known == null || known.isRunning() ? PATIENCE : PATIENCE_WITH_THE_FENCED;
                 if (id != ownId) {
@@ -49,7 +84,7 @@ record Survey(
             });
             reports.put(ownId, NodeReport.of(self).join());
         }
-        return new Survey(topology, List.copyOf(self.controllers().keySet()), addresses, reports);
+        return reports;
     }
 
     private static void ask(int id, ApiClient node, Map<Integer, NodeReport> reports) {
@@ -70,6 +105,13 @@ record Survey(
                         && reports.get(id).engine().standing().admitsClients())
                 .sorted()
                 .toList();
+    }
+
+    NodeInfo.Duty duty(int id) {
+        if (topology.node(id) instanceof NodeInfo known) {
+            return known.duty();
+        }
+        return retired.contains(id) ? NodeInfo.Duty.DECOMMISSION : NodeInfo.Duty.NORMAL;
     }
 
     Damage damage(int node, JournalRow row) {

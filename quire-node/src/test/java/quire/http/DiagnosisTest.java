@@ -2,9 +2,11 @@ package quire.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.StuckMove;
 import quire.http.ClusterReport.Health;
+import quire.model.Catalog;
 
 class DiagnosisTest {
     private final Scene scene = new Scene(5).journal(1, 2, 3).journal(3, 4, 5).journal(2, 4, 5);
@@ -86,5 +88,16 @@ class DiagnosisTest {
 
         assertThat(report.health()).isEqualTo(ClusterReport.Health.UNAVAILABLE);
         assertThat(report.problems().getFirst()).endsWith("no disk space on nodes 2, 3");
+    }
+
+    @Test
+    void aNodeThatNoControllerAnswersDoesNotCallTheClusterHealthy() {
+        Survey well = new Scene(3).journal(1, 2, 3).survey();
+        var stale = new Survey(well.topology(), well.controllers(), well.addresses(), well.reports(), Set.of(), false);
+
+        ClusterReport report = Diagnosis.of(stale, new Catalog(), 3);
+
+        assertThat(report.current()).isFalse();
+        assertThat(report.health()).isEqualTo(ClusterReport.Health.DEGRADED);
     }
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import quire.model.Entry;
 import quire.model.Handoff;
 import quire.model.JournalRow;
 import quire.model.Member;
+import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.Route;
 import quire.model.Topology;
@@ -34,6 +36,7 @@ final class Invariants {
     private final World world;
     private final List<JournalHistory> journals = new ArrayList<>();
     private final Map<Integer, Long> diskIds = new HashMap<>();
+    private final Set<Integer> drained = new HashSet<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final Set<SimulatedPartition> moved = new LinkedHashSet<>();
     private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -62,6 +65,7 @@ final class Invariants {
     }
 
     void onMetadata(Topology before, Topology after) {
+        checkDuties(before, after);
         for (JournalRow row : after.journals()) {
             if (row.id() == journals.size()) {
                 journals.add(new JournalHistory());
@@ -73,6 +77,19 @@ final class Invariants {
             }
             journal(row.id()).forfeited |= row.lossEpoch() != 0;
             checkMembers(row);
+        }
+    }
+
+    /** No order is carried out in the commit that registers a node, so only a new disk can explain a new duty. */
+    private void checkDuties(Topology before, Topology after) {
+        before.nodes().keySet().stream().filter(id -> after.node(id) == null).forEach(drained::add);
+        for (NodeInfo node : after.nodes().values()) {
+            if (drained.remove(node.id())
+                    && node.duty() != NodeInfo.Duty.DECOMMISSION
+                    && !cluster.node(node.id()).hasBadDisk()
+                    && !cluster.consensus.hasLostCommits()) {
+                throw world.violation("node %d was decommissioned, and has come back as %s", node.id(), node.duty());
+            }
         }
     }
 

@@ -44,6 +44,11 @@ final class Nemesis {
         perhaps(0.15, this::loseNodeForGood);
         perhaps(0.2, operator::addNode);
         perhaps(0.3, operator::changeDuty);
+        perhaps(
+                0.15,
+                () -> operator.drainedNode()
+                        .ifPresent(node ->
+                                endLater(world.oneOf(List.of(Fault.values())).strike(cluster, node))));
         perhaps(0.5, operator::changeTopics);
         perhaps(0.2, operator::limitStorage);
         perhaps(0.1, operator::alterAgainAndAgain);

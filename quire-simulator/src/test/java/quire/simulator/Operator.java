@@ -102,6 +102,17 @@ final class Operator {
         submit(new AdminCommand.SetDuty(node.id(), duty));
     }
 
+    /** A node that holds nothing, and that nobody has switched off yet. If there is none, it orders a decommission. */
+    Optional<SimulatedNode> drainedNode() {
+        List<SimulatedNode> leaving = cluster.nodes().stream()
+                .filter(node -> !node.isRetired() && dutyOf(node) == NodeInfo.Duty.DECOMMISSION)
+                .toList();
+        if (leaving.isEmpty()) {
+            submit(new AdminCommand.SetDuty(world.oneOf(cluster.nodes()).id(), NodeInfo.Duty.DECOMMISSION));
+        }
+        return leaving.stream().filter(node -> node.replicasHeld() == 0).findFirst();
+    }
+
     void submit(AdminCommand command) {
         SimulatedNode node = world.oneOf(cluster.nodes());
         if (node.isRunning()) {
@@ -111,7 +122,12 @@ final class Operator {
     }
 
     private NodeInfo.Duty dutyOf(SimulatedNode node) {
-        return cluster.topology().node(node.id()) instanceof NodeInfo info ? info.duty() : NodeInfo.Duty.NORMAL;
+        if (cluster.topology().node(node.id()) instanceof NodeInfo info) {
+            return info.duty();
+        }
+        return !node.isRetired() && cluster.consensus.committed().retiredNodes().contains(node.id())
+                ? NodeInfo.Duty.DECOMMISSION
+                : NodeInfo.Duty.NORMAL;
     }
 
     /** Whether three other nodes and all the controllers would remain. */

@@ -183,19 +183,26 @@ public final class HistoryGuard {
         }
     }
 
-    private static void keepLogsOf(Member holder, ControlMessage.Hello hello, PendingCommit pending) {
+    private void keepLogsOf(Member holder, ControlMessage.Hello hello, PendingCommit pending) {
         int node = holder.node();
         for (NodeHistory.HeldLog log : hello.history().logs()) {
             JournalRow row =
                     pending.hasJournal(log.journal()) ? pending.topology().journal(log.journal()) : null;
             if (row != null && row.isUnverified() && !row.replicas().contains(node)) {
                 if (pending.topology().node(node) == null) {
-                    pending.put(awaited(holder, hello.address(), hello.rack(), NodeInfo.Duty.NORMAL));
+                    pending.put(awaited(holder, hello.address(), hello.rack(), dutyOfUnlisted(holder, hello)));
                 }
                 pending.put(row.withReplicas(
                         Stream.concat(row.replicas().stream(), Stream.of(node)).toList(), JournalRow.NOBODY));
             }
         }
+    }
+
+    /** For a node that isn't in the topology. A retired one stays so, unless it has an empty disk and so is a new node. */
+    public NodeInfo.Duty dutyOfUnlisted(Member member, ControlMessage.Hello hello) {
+        return state.retiredNodes().contains(member.node()) && hello.clusterId() != 0
+                ? NodeInfo.Duty.DECOMMISSION
+                : NodeInfo.Duty.NORMAL;
     }
 
     private Stream<NodeHistory> histories() {

@@ -83,7 +83,7 @@ public final class NodeRegistrar {
                 hello.address(),
                 hello.rack(),
                 NodeInfo.Liveness.LIVE,
-                known == null ? NodeInfo.Duty.NORMAL : known.duty()));
+                known == null ? history.dutyOfUnlisted(member, hello) : known.duty()));
         detector.putOnProbation(member.node());
         if (known != null) {
             detector.started(member);

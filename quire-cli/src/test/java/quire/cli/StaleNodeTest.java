@@ -1,0 +1,105 @@
+package quire.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.http.ClusterReport;
+import quire.http.ClusterReport.Health;
+import quire.http.ClusterReport.NodeState;
+import quire.model.NodeInfo.Duty;
+
+/** Commands against a stand-in for a node, whose account of the cluster changes once it has taken an order. */
+class StaleNodeTest {
+    private static final ClusterReport STARTING = report(false);
+
+    private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private volatile ClusterReport report = report(true, seven(Duty.NORMAL, 40));
+    private volatile ClusterReport afterOrder = STARTING;
+
+    StaleNodeTest() throws IOException {
+        node.createContext("/", this::answer);
+        node.start();
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void aNodeThatAStartingOneDoesNotKnowIsNotDrained() {
+        assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @Test
+    void norIsOneThatHeldNothingLongAgo() {
+        afterOrder = report(false, seven(Duty.DECOMMISSION, 0));
+
+        assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @Test
+    void norOneWhoseDecommissioningWasCalledOff() {
+        afterOrder = report(true, seven(Duty.NORMAL, 0));
+
+        assertThat(quire("decommission 7")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @Test
+    void aNodeIsDrainedOnceTheControllerSaysSoOrHasForgottenIt() {
+        afterOrder = report(true, seven(Duty.DECOMMISSION, 0));
+        assertThat(quire("decommission 7")).isZero();
+
+        afterOrder = report(true);
+        assertThat(quire("decommission 7")).isZero();
+    }
+
+    @Test
+    void aNodeIsNotBackInServiceOnAStaleWord() {
+        afterOrder = report(false, seven(Duty.NORMAL, 0));
+
+        assertThat(quire("maintenance disable 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"journal list --unhealthy", "journal list --node 7", "journal describe 1", "tenant usage"})
+    void aStartingNodesEmptyListIsNoAnswer(String command) {
+        report = STARTING;
+
+        assertThat(quire(command)).isEqualTo(CommandFailure.UNREACHABLE);
+    }
+
+    private int quire(String command) {
+        int clientPort = node.getAddress().getPort() - 3;
+        return Quire.run((command + " --bootstrap 127.0.0.1:" + clientPort).split(" "));
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        if (exchange.getRequestMethod().equals("POST")) {
+            report = afterOrder;
+        }
+        byte[] body = new ObjectMapper().writeValueAsBytes(report);
+        exchange.sendResponseHeaders(200, body.length);
+        try (exchange) {
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private static ClusterReport.Node seven(Duty duty, int holds) {
+        return new ClusterReport.Node(7, "127.0.0.1:1", "", NodeState.READY, duty, false, 0, holds, holds, null);
+    }
+
+    private static ClusterReport report(boolean current, ClusterReport.Node... nodes) {
+        return new ClusterReport(Health.DEGRADED, List.of(), 1, current, 2, null, null, List.of(nodes), List.of());
+    }
+}
