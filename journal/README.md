@@ -142,3 +142,10 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 
 - [drained-on-a-starting-nodes-word](drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
 - [a-drained-node-that-came-back](a-drained-node-that-came-back.md): a pause undid a finished decommission
+- [refusing-without-parsing](refusing-without-parsing.md): a request for an API that isn't served held an event loop for 41 s
+- [members-bytes-that-stop-short](members-bytes-that-stop-short.md): one JoinGroup or SyncGroup froze all of a node's groups
+- [guessing-topics-through-an-upgrade](guessing-topics-through-an-upgrade.md): a tenant could learn which of another's topics exist
+- [fetches-of-one-byte](fetches-of-one-byte.md): small fetches that waited for an old piece filled the heap
+- [an-assignment-parsed-on-the-loop](an-assignment-parsed-on-the-loop.md): a SyncGroup of 16 KB held an event loop for 2.5 s
+- [one-id-under-many-names](one-id-under-many-names.md): a tenant pinned cores, even after it had been deleted
+- [honest-names-that-crowd](honest-names-that-crowd.md): a Metadata request for a tenant's own numbered topics was refused

@@ -18,7 +18,12 @@ import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -28,6 +33,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -45,6 +51,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.kafka.cluster.TopicIds;
 import quire.model.Quota;
 import quire.model.Topic;
 
@@ -83,6 +90,8 @@ class ExcessiveRequestTest {
                 excess("one topic's settings, over and over", 0, alter(MANY, _ -> ORDERS)),
                 excess("names that hash alike, in an admin request", 1, alter(MANY, ExcessiveRequestTest::alike)),
                 excess("indexes that would share a slot of the reply's table", 2, trim(i -> i * 767 * 1535)),
+                excess("settings that differ only in their values", 2, createWithNamelessSettings()),
+                excess("indexes that would share a slot once a topic's entries are merged", 0, deleteOffsets()),
                 excess("tagged fields", 4, tagged),
                 excess(
                         "names that hash alike, inside an assignment",
@@ -205,6 +214,46 @@ class ExcessiveRequestTest {
     }
 
     @Test
+    void anIdThatIsGivenUnderManyNamesIsAnsweredOnce() {
+        var request = new MetadataRequestData()
+                .setTopics(IntStream.range(0, 20_000)
+                        .mapToObj(i -> new MetadataRequestTopic()
+                                .setName(Integer.toHexString(i * 7919))
+                                .setTopicId(TopicIds.of(orders)))
+                        .toList());
+
+        assertThat(acme.call(request, MetadataResponseData.class).topics()).hasSize(1);
+    }
+
+    @Test
+    void aRefusedDeletionOfManyIdsNamesOnlyTheFirst() {
+        var request = new DeleteTopicsRequestData();
+        request.topics().add(new DeleteTopicState().setName("mallory.loot"));
+        IntStream.range(0, MANY)
+                .forEach(i -> request.topics().add(new DeleteTopicState().setTopicId(new Uuid(0, 7919L * (i + 1)))));
+
+        var response = acme.call(request, DeleteTopicsResponseData.class);
+
+        assertThat(errorsIn(response)).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(response.responses()).hasSizeLessThan(64);
+    }
+
+    @Test
+    void anApiThatIsNotServedIsRefusedFromItsFirstFewItems() {
+        var request = new DescribeProducersRequestData();
+        IntStream.range(0, MANY)
+                .forEach(i -> request.topics()
+                        .add(new DescribeProducersRequestData.TopicRequest()
+                                .setName("acme." + i * 7919)
+                                .setPartitionIndexes(List.of(0))));
+
+        var response = acme.call(request, DescribeProducersResponseData.class);
+
+        assertThat(errorsIn(response)).containsExactly(Errors.UNSUPPORTED_VERSION);
+        assertThat(response.topics()).hasSizeLessThan(64);
+    }
+
+    @Test
     void aNameTooLongToQuoteInAnErrorStillGetsOne() {
         var create = new CreateTopicsRequestData();
         create.topics().add(new CreateTopicsRequestData.CreatableTopic().setName("acme." + "x".repeat(32_760)));
@@ -272,6 +321,30 @@ class ExcessiveRequestTest {
                     .add(new IncrementalAlterConfigsRequestData.AlterConfigsResource()
                             .setResourceType((byte) 2)
                             .setResourceName(name.apply(i)));
+        }
+        return request;
+    }
+
+    private static ApiMessage createWithNamelessSettings() {
+        var topic = new CreateTopicsRequestData.CreatableTopic().setName("acme.new");
+        for (int i = 0; i < MANY; i++) {
+            topic.configs()
+                    .add(new CreateTopicsRequestData.CreatableTopicConfig().setValue(Integer.toHexString(i * 7919)));
+        }
+        var request = new CreateTopicsRequestData();
+        request.topics().add(topic);
+        return request;
+    }
+
+    private static ApiMessage deleteOffsets() {
+        var request = new OffsetDeleteRequestData().setGroupId("acme.group");
+        for (int first = 0; first < MANY; first += 16) {
+            var topic = new OffsetDeleteRequestData.OffsetDeleteRequestTopic().setName(ORDERS);
+            IntStream.range(first, first + 16)
+                    .forEach(i -> topic.partitions()
+                            .add(new OffsetDeleteRequestData.OffsetDeleteRequestPartition()
+                                    .setPartitionIndex(i * 767 * 1535)));
+            request.topics().add(topic);
         }
         return request;
     }

@@ -1,14 +1,17 @@
 package quire.kafka;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +32,7 @@ import quire.model.AdminResult;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
+import quire.model.CommittedBatch;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Login;
@@ -67,6 +71,9 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
     final AtomicLong cancelledReads = new AtomicLong();
+    /** What reads from disk have returned, for as long as anything else keeps it. */
+    final Queue<WeakReference<List<CommittedBatch>>> readResults = new ConcurrentLinkedQueue<>();
+
     public final AtomicLong appends = new AtomicLong();
     final AtomicLong leadershipLookups = new AtomicLong();
 

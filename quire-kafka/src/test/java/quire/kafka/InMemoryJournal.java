@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,8 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
         volatile long nextOffset;
         /** Makes its reads take the path that a backlog takes. */
         volatile boolean isOnDisk;
+        /** Its reads from disk wait for this, as those of an old piece wait for another node. */
+        volatile CompletableFuture<Boolean> turn = CompletableFuture.completedFuture(true);
 
         long append(long partitionId, byte[] bytes, int epoch) {
             long baseOffset = nextOffset;
@@ -125,8 +128,14 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
         if (broker.damaged) {
             return CompletableFuture.failedFuture(new IllegalStateException("bad checksum"));
         }
-        CompletableFuture<List<CommittedBatch>> read = broker.diskTurn.thenCompose(
-                _ -> broker.ask(() -> broker.log(route.pieceId()).from(offset, maxBytes)));
+        Log log = broker.log(route.pieceId());
+        CompletableFuture<List<CommittedBatch>> read = broker.diskTurn
+                .thenCompose(_ -> log.turn)
+                .thenCompose(_ -> broker.ask(() -> {
+                    List<CommittedBatch> batches = log.from(offset, maxBytes);
+                    broker.readResults.add(new WeakReference<>(batches));
+                    return batches;
+                }));
         read.whenComplete((_, _) -> broker.cancelledReads.addAndGet(read.isCancelled() ? 1 : 0));
         return read;
     }

@@ -131,7 +131,7 @@ public final class MembershipApis {
                         request.groupId(),
                         turn -> {
                             RequestLimits.check(request);
-                            turn.admission().heartbeat(request);
+                            turn.admission().heartbeat(turn.caller(), request);
                             return turn.library().consumerGroupHeartbeat(caller(context), request);
                         },
                         response -> response.errorCode() == Errors.NONE.code() && response.assignment() == null)

@@ -60,7 +60,7 @@ public final class GroupTurn {
     }
 
     public void admitJoin(JoinGroupRequestData request) {
-        admission().join(request);
+        admission().join(caller, request);
         joined = true;
     }
 

@@ -23,7 +23,9 @@ import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroup;
 import org.apache.kafka.coordinator.group.modern.consumer.ConsumerGroupMember;
 import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpression;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.Caller;
 import quire.model.Catalog;
+import quire.model.Quota;
 import quire.model.Topic;
 
 /**
@@ -108,10 +110,11 @@ public final class Admission {
                 OFFSET_VALUE_BYTES + (metadata == null ? 0 : Utils.utf8Length(metadata)));
     }
 
-    public void join(JoinGroupRequestData request) {
+    public void join(Caller caller, JoinGroupRequestData request) {
         long bytes = Footprint.ofClassicMember(request.protocols());
         if (group instanceof ConsumerGroup modern && !modern.isEmpty()) {
             List<String> topics = sizes.topicsOf(request.protocols());
+            classicMembers(caller).checkJoin(request.protocols());
             ConsumerGroupMember known = memberOf(modern, request.memberId(), request.groupInstanceId());
             sizes.checkSubscription(modern, known, topics, "");
             admitMember(known == null, memberRecordBytes(bytes) + topicBytes(modern, topics));
@@ -148,7 +151,7 @@ public final class Admission {
         }
     }
 
-    public void heartbeat(ConsumerGroupHeartbeatRequestData request) {
+    public void heartbeat(Caller caller, ConsumerGroupHeartbeatRequestData request) {
         ConsumerGroup modern = group instanceof ConsumerGroup existing ? existing : null;
         ConsumerGroupMember known = modern == null ? null : memberOf(modern, request.memberId(), request.instanceId());
         boolean joining = request.memberEpoch() == 0;
@@ -160,6 +163,7 @@ public final class Admission {
         long bytes = 0;
         if (group instanceof ClassicGroup classic) {
             bytes += sizes.checkUpgrade(classic);
+            classicMembers(caller).checkUpgrade(classic);
         }
         if (modern == null || joining || topics != null || pattern != null || request.rackId() != null) {
             sizes.checkSubscription(modern, known, topics, pattern);
@@ -187,6 +191,10 @@ public final class Admission {
             bytes += added.isEmpty() ? 0 : memberRecordBytes(lengthOf(added)) + topicBytes(modern, added);
         }
         return bytes == 0 || memory.hasRoomForUpkeep(tenant, bytes);
+    }
+
+    private ClassicMembers classicMembers(Caller caller) {
+        return new ClassicMembers(caller, memory.limit(tenant, Quota.PARTITIONS));
     }
 
     private void admitMember(boolean isNew, long bytes) {

@@ -1,17 +1,12 @@
 package quire.groups.limits;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.coordinator.group.Group;
 import org.apache.kafka.coordinator.group.classic.ClassicGroup;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
@@ -136,22 +131,9 @@ final class GroupSizeLimits {
         }
     }
 
-    /** In any of the protocols. The library refuses those that it can't read itself. */
     List<String> topicsOf(JoinGroupRequestProtocolCollection protocols) {
         checkSubscriptions(Footprint.topicsIn(protocols));
-        Set<String> topics = new HashSet<>();
-        for (JoinGroupRequestProtocol protocol : protocols) {
-            try {
-                var read =
-                        ConsumerProtocol.deserializeConsumerProtocolSubscription(ByteBuffer.wrap(protocol.metadata()));
-                RequestLimits.check(read.rackId(), "A rack's id");
-                read.topics().forEach(topic -> RequestLimits.check(topic, "A topic's name"));
-                topics.addAll(read.topics());
-            } catch (SchemaException _) {
-                continue;
-            }
-        }
-        return List.copyOf(topics);
+        return ClassicMembers.topicsOf(protocols);
     }
 
     private static int matches(ConsumerGroup group, @Nullable String pattern) {

@@ -1,17 +1,14 @@
 package quire.kafka.auth;
 
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -45,9 +42,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.cluster.TopicIds;
-import quire.kafka.net.Codec;
-import quire.kafka.screen.ExcessiveRequestException;
-import quire.kafka.screen.Screen;
+import quire.kafka.screen.MemberBytes;
 
 /**
  * What each API's requests need. Topics that are given by id aren't listed: their handlers look them up through {@link
@@ -56,9 +51,6 @@ import quire.kafka.screen.Screen;
 final class Rules {
     /** These find topics only through the caller's own view of the directory, and refuse each topic by itself. */
     static final Set<ApiKeys> SELF_GUARDED = EnumSet.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.METADATA);
-
-    /** What to allow for when screening one member's subscription or assignment. */
-    private static final int MEMBERS_PARTITIONS = 5000;
 
     private static final Map<ApiKeys, Function<ApiMessage, Needs>> BY_KEY = new EnumMap<>(ApiKeys.class);
 
@@ -160,45 +152,18 @@ final class Rules {
 
     /**
      * The classic protocol's subscriptions and assignments look opaque, but the coordinator looks their topics up once
-     * a member of the newer protocol joins the group, and would then tell which exist.
+     * a member of the newer protocol joins the group, and would then tell which exist. It checks them again itself.
      */
     private static List<String> subscribed(JoinGroupRequestData request) {
         return request.protocols().stream()
-                .flatMap(protocol -> embedded(new ConsumerProtocolSubscription(), protocol.metadata()).stream())
-                .flatMap(subscription -> subscription.topics().stream())
+                .flatMap(protocol ->
+                        MemberBytes.topicsIn(new ConsumerProtocolSubscription(), protocol.metadata()).stream())
                 .toList();
     }
 
     private static List<String> assigned(SyncGroupRequestData request) {
         return request.assignments().stream()
-                .flatMap(member -> embedded(new ConsumerProtocolAssignment(), member.assignment()).stream())
-                .flatMap(assignment -> assignment.assignedPartitions().stream())
-                .map(topic -> topic.topic())
+                .flatMap(member -> MemberBytes.topicsIn(new ConsumerProtocolAssignment(), member.assignment()).stream())
                 .toList();
-    }
-
-    /** Every version begins like the first. Empty for another kind of group, whose bytes the coordinator can't read either. */
-    private static <M extends ApiMessage> Optional<M> embedded(M empty, byte[] bytes) {
-        try {
-            ByteBuffer body = ByteBuffer.wrap(bytes);
-            short version = (short) Math.min(body.getShort(), empty.highestSupportedVersion());
-            checkIfReadable(empty, body, version);
-            return Optional.of(Codec.parse(empty, body, (short) 0, MEMBERS_PARTITIONS));
-        } catch (ExcessiveRequestException e) {
-            throw e;
-        } catch (RuntimeException _) {
-            return Optional.empty();
-        }
-    }
-
-    /** The coordinator may read the later versions' fields too. */
-    private static void checkIfReadable(ApiMessage empty, ByteBuffer body, short version) {
-        try {
-            Screen.of(empty.getClass(), version).check(body, MEMBERS_PARTITIONS);
-        } catch (ExcessiveRequestException e) {
-            throw e;
-        } catch (InvalidRequestException _) {
-            // What is left of it may still be a first version's.
-        }
     }
 }

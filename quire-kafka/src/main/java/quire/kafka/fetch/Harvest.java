@@ -44,7 +44,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
     /** The first of those, and all that were offered after it. */
     private final List<Claim> deferred = new ArrayList<>(0);
 
-    private final List<CompletableFuture<?>> readsUnderWay = new ArrayList<>(0);
+    private @Nullable DiskReads readsUnderWay;
 
     private int sizeBytes;
     private int reservedBytes;
@@ -147,27 +147,22 @@ final class Harvest implements IntFunction<ByteBuffer> {
         }
         backlogs.removeIf(backlog -> backlog.portion().error != Errors.NONE);
         int share = Math.max(1, room() / Math.max(1, backlogs.size()));
-        List<CompletableFuture<DiskRead>> reads = new ArrayList<>();
+        DiskReads reads = new DiskReads();
         for (Claim backlog : backlogs) {
-            Portion portion = backlog.portion();
-            Location.Here at = backlog.location();
-            int bytes = Math.clamp(roomFor(portion), 1, share);
-            reservedBytes += bytes;
-            var read = at.journal().read(at.topic(), at.route(), portion.readOffset, bytes);
-            readsUnderWay.add(read);
-            reads.add(read.handle((batches, _) -> new DiskRead(portion, batches)));
+            reads.add(backlog.portion(), backlog.location(), Math.clamp(roomFor(backlog.portion()), 1, share));
         }
-        memory.add(reservedBytes);
         backlogs.clear();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> reads.stream().map(CompletableFuture::join).toList());
+        reservedBytes = reads.mostBytes();
+        memory.add(reservedBytes);
+        readsUnderWay = reads;
+        return reads.start();
     }
 
     /** Serves the deferred partitions in their order, which is also that of the reads. Returns true if any failed. */
     boolean accept(List<DiskRead> reads) {
         memory.add(-reservedBytes);
         reservedBytes = 0;
-        readsUnderWay.clear();
+        readsUnderWay = null;
         List<Claim> claims = List.copyOf(deferred);
         deferred.clear();
         int next = 0;
@@ -190,7 +185,7 @@ final class Harvest implements IntFunction<ByteBuffer> {
             anyReadFailed = true;
             portion.discardRecords();
         } else if (batches.isEmpty()) {
-            // Trimmed meanwhile. The client's next fetch is told so.
+            // There was no room for them. Or they were trimmed meanwhile, and the client's next fetch is told so.
             leftSomeBehind = true;
         } else {
             add(portion, join(batches, roomFor(portion)), roomFor(portion));
@@ -234,7 +229,9 @@ final class Harvest implements IntFunction<ByteBuffer> {
 
     /** From here on the connection is charged for the reply. A read left waiting would keep the whole fetch in memory. */
     void close() {
-        readsUnderWay.forEach(read -> read.cancel(false));
+        if (readsUnderWay != null) {
+            readsUnderWay.cancel();
+        }
         memory.add(-(sizeBytes + reservedBytes));
     }
 }

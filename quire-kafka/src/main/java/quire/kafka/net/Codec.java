@@ -1,7 +1,8 @@
 package quire.kafka.net;
 
 import java.nio.ByteBuffer;
-import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -11,8 +12,6 @@ import quire.kafka.screen.Screen;
 
 /** Parses what clients send with Kafka's generated code, but only once it has passed the {@link Screen}. */
 public final class Codec {
-    private static final int MANY_IDS_BYTES = 64 << 10;
-
     private Codec() {}
 
     /** For a caller that is trusted, or whose message is small. Others' go through {@link Exchange#parse}. */
@@ -21,7 +20,7 @@ public final class Codec {
     }
 
     /** @param partitions how many the caller may have */
-    public static <R extends ApiMessage> R parse(R empty, ByteBuffer body, short version, long partitions) {
+    static <R extends ApiMessage> R parse(R empty, ByteBuffer body, short version, long partitions) {
         Screen.of(empty.getClass(), version).check(body, partitions);
         return parseScreened(empty, body, version);
     }
@@ -33,24 +32,40 @@ public final class Codec {
 
     /** The reply that tells a client of this error in every place where its request expects one. */
     static ApiMessage errorReply(Exchange exchange, ByteBuffer body, Throwable error) {
-        RequestHeader header = exchange.header();
-        Screen screen = Screen.of(header.apiKey(), header.apiVersion());
-        ByteBuffer answered = body.duplicate();
-        if (error instanceof ExcessiveRequestException || mayNameManyById(header.apiKey(), body)) {
+        if (error instanceof ExcessiveRequestException) {
             // Finding that out can take as long as serving the largest request would.
             exchange.allowance().chargeItems(Screen.ITEMS_ON_LOOP);
-            answered = screen.excerpt(body);
-        } else {
-            screen.check(body, exchange.partitionsToAllowFor());
+            return briefErrorReply(exchange.header(), body, error);
         }
-        return AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), new ByteBufferAccessor(answered))
-                .request
-                .getErrorResponse(error)
-                .data();
+        RequestHeader header = exchange.header();
+        Screen.of(header.apiKey(), header.apiVersion()).check(body, exchange.partitionsToAllowFor());
+        AbstractRequest request = parseRequest(header, body.duplicate());
+        return wouldCrowdErrorReply(request.data())
+                ? briefErrorReply(header, body, error)
+                : request.getErrorResponse(error).data();
     }
 
-    /** Kafka's own error replies would take quadratic time over them: see {@link NamelessTopics}. */
-    private static boolean mayNameManyById(ApiKeys key, ByteBuffer body) {
-        return (key == ApiKeys.METADATA || key == ApiKeys.DELETE_TOPICS) && body.remaining() > MANY_IDS_BYTES;
+    /** The same for the request's first few items. The rest are never parsed. */
+    static ApiMessage briefErrorReply(RequestHeader header, ByteBuffer body, Throwable error) {
+        ByteBuffer excerpt = Screen.of(header.apiKey(), header.apiVersion()).excerpt(body);
+        return parseRequest(header, excerpt).getErrorResponse(error).data();
+    }
+
+    private static AbstractRequest parseRequest(RequestHeader header, ByteBuffer body) {
+        return AbstractRequest.parseRequest(header.apiKey(), header.apiVersion(), new ByteBufferAccessor(body)).request;
+    }
+
+    /** The screen counts on {@link NamelessTopics} for these, which Kafka's own error replies don't use. */
+    private static boolean wouldCrowdErrorReply(ApiMessage request) {
+        return switch (request) {
+            case MetadataRequestData asked ->
+                asked.topics() != null && asked.topics().size() > Screen.FEW_ITEMS;
+            case DeleteTopicsRequestData asked ->
+                asked.topics().stream()
+                                .filter(topic -> NamelessTopics.isMissing(topic.name()))
+                                .count()
+                        > Screen.FEW_ITEMS;
+            default -> false;
+        };
     }
 }

@@ -90,6 +90,6 @@ public final class Routes {
         if (!key.isVersionSupported(exchange.version())) {
             throw reason;
         }
-        exchange.reply(Codec.errorReply(exchange, body, reason));
+        exchange.reply(Codec.briefErrorReply(exchange.header(), body, reason));
     }
 }

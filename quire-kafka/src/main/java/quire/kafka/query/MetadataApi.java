@@ -2,10 +2,13 @@ package quire.kafka.query;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -86,7 +89,7 @@ public final class MetadataApi implements Endpoint {
     }
 
     private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {
-        List<MetadataRequestTopic> wanted = request.topics().stream().distinct().toList();
+        List<MetadataRequestTopic> wanted = withoutRepeats(request.topics());
         if (wanted.stream().allMatch(topic -> find(topic) != null)) {
             // No sync is needed, so leaders can be learned without a controller. But a topic that goes meanwhile
             // isn't known to be missing: its name may have been given to a new one.
@@ -107,6 +110,15 @@ public final class MetadataApi implements Endpoint {
                 .thenComposeAsync(
                         certain -> reply(exchange, wanted, certain),
                         exchange.context().executor());
+    }
+
+    /** An id decides which topic is meant, whatever name stands beside it. */
+    private static List<MetadataRequestTopic> withoutRepeats(List<MetadataRequestTopic> topics) {
+        Set<Uuid> ids = new HashSet<>();
+        Set<String> names = new HashSet<>();
+        return topics.stream()
+                .filter(topic -> TopicIds.isGiven(topic.topicId()) ? ids.add(topic.topicId()) : names.add(topic.name()))
+                .toList();
     }
 
     private CompletableFuture<MetadataResponseData> reply(

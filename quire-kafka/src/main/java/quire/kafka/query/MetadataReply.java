@@ -63,13 +63,13 @@ final class MetadataReply {
     void add(Topic topic) {
         // Its routes go with it, and without them its epochs would be false.
         boolean isGone = catalog.isDeleted(topic.number());
-        response.topics()
-                .add(new MetadataResponseTopic()
-                        .setName(topic.name())
-                        .setTopicId(TopicIds.of(topic))
-                        .setIsInternal(InternalTopics.contains(topic.name()))
-                        .setErrorCode((isGone ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
-                        .setPartitions(isGone ? List.of() : new Partitions(topic)));
+        var described = new MetadataResponseTopic()
+                .setTopicId(TopicIds.of(topic))
+                .setIsInternal(InternalTopics.contains(topic.name()))
+                .setErrorCode((isGone ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE).code())
+                .setPartitions(isGone ? List.of() : new Partitions(topic));
+        nameless.name(topic.name(), described::setName);
+        response.topics().add(described);
     }
 
     void addMissing(MetadataRequestTopic wanted, Errors error, short version) {

@@ -1,9 +1,14 @@
 package quire.kafka.screen;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -16,16 +21,12 @@ final class KeyCheck extends SchemaWalk {
     /** However its keys hash, a list this short is cheap. */
     private static final int SHORT_LIST = 16;
 
-    private static final int INDEX_CROWDING = 2;
-    /** Numbered names have hashes in dense runs, which at some sizes of table fall on top of each other. */
-    private static final int NAME_CROWDING = 100;
-
     private static final int[] NONE = {};
 
     private final KeyedLists keyed;
-    private final Probing byIndex;
-    private final Probing byName;
-    private final Probing byWholeKey;
+    private final KeyBudget budget;
+    /** The lists of indexes under each path. A reply may merge those of a topic that is named more than once. */
+    private final Long2ObjectMap<List<int[]>> indexes = new Long2ObjectOpenHashMap<>(0);
     /** Innermost items, each known by a hash of the keys that lead to it. The seed keeps clients from aiming at it. */
     private final LongSet leaves;
 
@@ -38,27 +39,25 @@ final class KeyCheck extends SchemaWalk {
 
     private int wholeHash;
 
-    KeyCheck(ByteBuffer message, int items, long partitions, KeyedLists keyed) {
+    KeyCheck(ByteBuffer message, int items, KeyBudget budget, KeyedLists keyed) {
         super(message, items);
         this.keyed = keyed;
         leaves = new LongOpenHashSet(items);
-        byIndex = new Probing(items, partitions, INDEX_CROWDING);
-        byName = new Probing(items, partitions, NAME_CROWDING);
-        byWholeKey = new Probing(items, partitions, NAME_CROWDING);
+        this.budget = budget;
     }
 
     @Override
     void list(Shape list) {
         int count = count(length(list));
-        boolean probed = count > SHORT_LIST && keyed.contains(depth, list);
-        int[] names = probed ? new int[count] : NONE;
-        int[] wholes = probed ? new int[count] : NONE;
+        boolean isKeyed = count > 0 && keyed.contains(depth, list);
+        int[] names = isKeyed ? new int[count] : NONE;
+        int[] wholes = isKeyed ? new int[count] : NONE;
         long parent = path;
         depth++;
         long base = HashCommon.murmurHash3(parent + System.identityHashCode(list));
         for (int i = 0; i < count; i++) {
             path = list.key.length == 0 ? HashCommon.murmurHash3(base + i) : peekKey(list.key, base);
-            if (probed) {
+            if (isKeyed) {
                 names[i] = nameHash;
                 wholes[i] = wholeHash;
             }
@@ -70,11 +69,18 @@ final class KeyCheck extends SchemaWalk {
         }
         depth--;
         path = parent;
-        if (probed && list.key[0] == Shape.INT32) {
-            byIndex.insert(names);
-        } else if (probed) {
-            byName.insert(names);
-            byWholeKey.insert(wholes);
+        if (isKeyed && list.key[0] == Shape.INT32) {
+            indexes.computeIfAbsent(base, _ -> new ArrayList<>(1)).add(names);
+            insert(budget.byIndex(), names);
+        } else if (isKeyed) {
+            insert(budget.byName(), names);
+            insert(budget.byWholeKey(), wholes);
+        }
+    }
+
+    private static void insert(Probing tables, int[] hashes) {
+        if (hashes.length > SHORT_LIST) {
+            tables.insert(hashes);
         }
     }
 
@@ -82,6 +88,13 @@ final class KeyCheck extends SchemaWalk {
         value(shape);
         if (repeats > leaves.size() + SPARE_REPEATS) {
             throw new ExcessiveRequestException("The request names the same items over and over.");
+        }
+        for (List<int[]> lists : indexes.values()) {
+            if (lists.size() > 1) {
+                insert(
+                        budget.byMergedIndex(),
+                        lists.stream().flatMapToInt(Arrays::stream).toArray());
+            }
         }
     }
 

@@ -2,12 +2,9 @@ package quire.kafka.screen;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.lang.reflect.ParameterizedType;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import org.apache.kafka.common.protocol.Message;
-import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /**
  * Which of a message's lists end up in a hash table, its own or its reply's. The schemas don't say, but the generated
@@ -30,16 +27,11 @@ final class KeyedLists {
 
     private void find(Class<?> struct, int depth) {
         for (Field field : struct.getDeclaredFields()) {
-            if (ImplicitLinkedHashCollection.class.isAssignableFrom(field.getType())) {
-                Method finder = Arrays.stream(field.getType().getDeclaredMethods())
-                        .filter(method -> method.getName().equals("find") && !method.isBridge())
-                        .findFirst()
-                        .orElseThrow();
+            if (Generated.finderOf(field.getType()) instanceof Method finder) {
                 places.add(new Place(depth, finder.getParameterTypes()[0] == int.class));
-                find(finder.getReturnType(), depth + 1);
-            } else if (field.getGenericType() instanceof ParameterizedType list
-                    && list.getActualTypeArguments()[0] instanceof Class<?> element
-                    && Message.class.isAssignableFrom(element)) {
+            }
+            Class<?> element = Generated.elementOf(field.getGenericType());
+            if (Message.class.isAssignableFrom(element)) {
                 find(element, depth + 1);
             }
         }

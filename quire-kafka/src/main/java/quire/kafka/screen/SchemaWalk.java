@@ -44,7 +44,7 @@ class SchemaWalk {
     }
 
     /** A byte that isn't UTF-8 is read as a character of three, and no reply or record could hold a string grown too long. */
-    private void string(int length) {
+    void string(int length) {
         int from = skip(length);
         if (length > Short.MAX_VALUE / 3
                 && (length > Short.MAX_VALUE || text(from, length).getBytes(UTF_8).length > Short.MAX_VALUE)) {

@@ -2,7 +2,10 @@ package quire.kafka.screen;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Message;
 import org.apache.kafka.common.protocol.types.Schema;
@@ -30,7 +33,7 @@ public final class Screen {
                         ? new KeyedLists(type, Class.forName(type.getName().replace("RequestData", "ResponseData")))
                         : new KeyedLists(type);
                 return Arrays.stream((Schema[]) type.getField("SCHEMAS").get(null))
-                        .map(schema -> schema == null ? null : new Screen(schema, keyed))
+                        .map(schema -> schema == null ? null : new Screen(schema, type, keyed))
                         .toArray(Screen[]::new);
             } catch (ReflectiveOperationException e) {
                 throw new IllegalStateException("the codec has changed where it keeps the schemas of " + type, e);
@@ -46,8 +49,12 @@ public final class Screen {
     private final Shape shape;
     private final KeyedLists keyed;
 
-    private Screen(Schema schema, KeyedLists keyed) {
-        shape = Shape.of(schema);
+    /** Its parser has no table, and its reply's is filled under other names. */
+    private final boolean isMetadata;
+
+    private Screen(Schema schema, Class<?> type, KeyedLists keyed) {
+        shape = Shape.of(schema, type);
+        isMetadata = type == MetadataRequestData.class;
         this.keyed = keyed;
     }
 
@@ -95,8 +102,26 @@ public final class Screen {
     public void check(ByteBuffer message, long partitions) {
         int items = countItems(message, MAX_ITEMS);
         if (items > FEW_ITEMS) {
-            new KeyCheck(message, items, partitions, keyed).check(shape);
+            new KeyCheck(message, items, KeyBudget.of(items, isMetadata ? Long.MAX_VALUE : partitions), keyed)
+                    .check(shape);
         }
+    }
+
+    /** For one of several messages that are parsed in one go. */
+    void check(ByteBuffer message, KeyBudget shared) {
+        new KeyCheck(message, countItems(message, MAX_ITEMS), shared, keyed).check(shape);
+    }
+
+    /** Every string of the message, even one that is too long to be sent back. */
+    Set<String> strings(ByteBuffer message) {
+        Set<String> found = new HashSet<>();
+        new SchemaWalk(message, MAX_ITEMS) {
+            @Override
+            void string(int length) {
+                found.add(text(skip(length), length));
+            }
+        }.value(shape);
+        return found;
     }
 
     /** The message with only its first few items, from which to word a refusal. */

@@ -1,11 +1,14 @@
 package quire.kafka.screen;
 
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.types.CompactArrayOf;
+import org.apache.kafka.common.protocol.types.Field;
 import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.TaggedFields;
 import org.apache.kafka.common.protocol.types.Type;
@@ -43,21 +46,29 @@ final class Shape {
         this.key = key.toArray(Shape[]::new);
     }
 
-    /** @throws IllegalArgumentException if the codec has gained a type that we can't step over */
-    static Shape of(Type type) {
+    /**
+     * @param generated the class that the parser reads such a value into
+     * @throws IllegalArgumentException if the codec has gained a type that we can't step over, or a key that we can't find
+     */
+    static Shape of(Type type, java.lang.reflect.Type generated) {
         if (type instanceof Schema schema) {
-            Shape struct = new Shape(Kind.STRUCT, 0, joinFixed(fieldsOf(schema)), List.of());
+            Shape struct = new Shape(Kind.STRUCT, 0, joinFixed(fieldsOf(schema, generated)), List.of());
             return schema.isNullable() ? new Shape(Kind.NULLABLE, 0, List.of(struct), List.of()) : struct;
         }
         if (type instanceof TaggedFields tagged) {
             Shape tags = plain(Kind.TAGS, 0);
-            tagged.fields().forEach((tag, field) -> tags.knownTags.put(tag, of(field.type)));
+            tagged.fields().forEach((tag, field) -> tags.knownTags.put(tag, of(field, generated)));
             return tags;
         }
         if (type.isArray()) {
             Type element = type.arrayElementType().orElseThrow();
-            List<Shape> key = keyOf(element instanceof Schema schema ? fieldsOf(schema) : List.of(of(element)));
-            return new Shape(Kind.LIST, type instanceof CompactArrayOf ? 0 : 4, List.of(of(element)), key);
+            Class<?> elementClass = Generated.elementOf(generated);
+            Shape each = of(element, elementClass);
+            List<Shape> fields = element instanceof Schema schema ? fieldsOf(schema, elementClass) : List.of(each);
+            List<Shape> key = Generated.finderOf(generated) instanceof Method finder
+                    ? keyOfTable(fields, finder)
+                    : likelyKeyOf(fields);
+            return new Shape(Kind.LIST, type instanceof CompactArrayOf ? 0 : 4, List.of(each), key);
         }
         return switch (type.toString().replace("NULLABLE_", "")) {
             case "INT8" -> INT8;
@@ -75,12 +86,36 @@ final class Shape {
         };
     }
 
-    private static List<Shape> fieldsOf(Schema schema) {
-        return Arrays.stream(schema.fields()).map(field -> of(field.def.type)).toList();
+    private static Shape of(Field field, java.lang.reflect.Type struct) {
+        return of(field.type, field.type instanceof TaggedFields ? struct : Generated.fieldOf(struct, field.name));
     }
 
-    /** An index; or a name or an id, with a second one or a one-byte type beside it. */
-    private static List<Shape> keyOf(List<Shape> fields) {
+    private static List<Shape> fieldsOf(Schema schema, java.lang.reflect.Type struct) {
+        return Arrays.stream(schema.fields())
+                .map(field -> of(field.def, struct))
+                .toList();
+    }
+
+    /** What the parser's table goes by. A version may lack some of it. */
+    private static List<Shape> keyOfTable(List<Shape> fields, Method finder) {
+        int length = 0;
+        for (Class<?> part : finder.getParameterTypes()) {
+            length += length < fields.size() && fields.get(length).isReadAs(part) ? 1 : 0;
+        }
+        if (length == 0) {
+            throw new IllegalArgumentException("the codec has a new kind of key, in " + finder);
+        }
+        return fields.subList(0, length);
+    }
+
+    private boolean isReadAs(Class<?> type) {
+        return type == String.class
+                ? kind == Kind.STRING
+                : this == (type == Uuid.class ? UUID : type == int.class ? INT32 : type == byte.class ? INT8 : null);
+    }
+
+    /** For a plain list: an index; or a name or an id, with a second one or a one-byte type beside it. */
+    private static List<Shape> likelyKeyOf(List<Shape> fields) {
         if (fields.isEmpty()) {
             return fields;
         }

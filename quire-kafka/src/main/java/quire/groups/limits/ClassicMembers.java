@@ -1,0 +1,101 @@
+package quire.groups.limits;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.message.ConsumerProtocolAssignment;
+import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
+import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocolCollection;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import quire.kafka.Caller;
+import quire.kafka.screen.ExcessiveRequestException;
+import quire.kafka.screen.MemberBytes;
+import quire.model.Quota;
+
+/**
+ * Stands before the two steps at which the library parses classic members' bytes in full, and looks their topics up. The
+ * bytes may have been stored long before, so they are read here first, by the same parser. Whatever can't be read cheaply,
+ * or names a topic that isn't the caller's, never reaches the library. Each method throws the error for the client.
+ */
+final class ClassicMembers {
+    /** Crowded names get an allowance that grows with the square of this, on a thread that all tenants share. */
+    private static final long MOST_PARTITIONS = 5000;
+
+    private final Caller caller;
+    private final long partitions;
+
+    ClassicMembers(Caller caller, long partitionsQuota) {
+        this.caller = caller;
+        partitions = caller.isUnrestricted() && partitionsQuota == Quota.UNLIMITED
+                ? Long.MAX_VALUE
+                : Math.clamp(partitionsQuota, Quota.PARTITIONS.builtIn(), MOST_PARTITIONS);
+    }
+
+    /** For one that joins a group of the consumer protocol. The library reads its first protocol. */
+    void checkJoin(JoinGroupRequestProtocolCollection protocols) {
+        if (!protocols.isEmpty()) {
+            checkSubscription(
+                    new MemberBytes(partitions), protocols.iterator().next(), Errors.INCONSISTENT_GROUP_PROTOCOL);
+        }
+    }
+
+    /** The library reads every member's assignment, and its subscription in the protocol that the group has chosen. */
+    void checkUpgrade(ClassicGroup group) {
+        if (!group.usesConsumerGroupProtocol()) {
+            // The library refuses these unread.
+            return;
+        }
+        var subscriptions = new MemberBytes(partitions);
+        var assignments = new MemberBytes(partitions);
+        for (ClassicGroupMember member : group.allMembers()) {
+            if (member.assignment().length > 0) {
+                read(assignments, new ConsumerProtocolAssignment(), member.assignment(), Errors.GROUP_ID_NOT_FOUND)
+                        .assignedPartitions()
+                        .forEach(assigned -> checkTopic(assigned.topic()));
+            }
+            var chosen = member.supportedProtocols().find(group.protocolName().orElse(""));
+            if (chosen != null) {
+                checkSubscription(subscriptions, chosen, Errors.GROUP_ID_NOT_FOUND);
+            }
+        }
+    }
+
+    /** In any of the protocols, since the group may come to choose another. */
+    static List<String> topicsOf(JoinGroupRequestProtocolCollection protocols) {
+        Set<String> topics = new HashSet<>();
+        for (JoinGroupRequestProtocol protocol : protocols) {
+            topics.addAll(MemberBytes.topicsIn(new ConsumerProtocolSubscription(), protocol.metadata()));
+        }
+        topics.forEach(topic -> RequestLimits.check(topic, "A topic's name"));
+        return List.copyOf(topics);
+    }
+
+    private void checkSubscription(MemberBytes reader, JoinGroupRequestProtocol protocol, Errors ifMalformed) {
+        var subscription = read(reader, new ConsumerProtocolSubscription(), protocol.metadata(), ifMalformed);
+        RequestLimits.check(subscription.rackId(), "A rack's id");
+        subscription.topics().forEach(this::checkTopic);
+        subscription.ownedPartitions().forEach(owned -> checkTopic(owned.topic()));
+    }
+
+    private static <M extends ApiMessage> M read(MemberBytes reader, M empty, byte[] bytes, Errors ifMalformed) {
+        try {
+            return reader.read(empty, bytes);
+        } catch (ExcessiveRequestException e) {
+            throw Errors.INVALID_REQUEST.exception(e.getMessage());
+        } catch (InvalidRequestException _) {
+            throw ifMalformed.exception(
+                    "A classic member's subscription or assignment isn't in the consumers' format.");
+        }
+    }
+
+    private void checkTopic(String name) {
+        if (!caller.mayName(name)) {
+            throw Errors.TOPIC_AUTHORIZATION_FAILED.exception();
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package quire.kafka.screen;
+
+import java.nio.ByteBuffer;
+import java.util.Set;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
+/**
+ * The subscriptions or the assignments of a classic group's members, which one step is about to parse. They travel as
+ * opaque bytes, and are a consumer's only in some groups, so they can't be refused for their form when they arrive.
+ */
+public final class MemberBytes {
+    private final KeyBudget budget;
+
+    /** @param partitions how many the members may have between them, or {@link Long#MAX_VALUE} */
+    public MemberBytes(long partitions) {
+        budget = KeyBudget.of(0, partitions);
+    }
+
+    /**
+     * Reads the bytes as the coordinator will, but only once they have passed the screen.
+     *
+     * @throws InvalidRequestException if they are malformed, or excessive together with those that were read before
+     */
+    public <M extends ApiMessage> M read(M empty, byte[] bytes) {
+        ByteBuffer body = bodyOf(bytes);
+        short version = versionOf(empty, bytes);
+        Screen.of(empty.getClass(), version).check(body, budget);
+        try {
+            empty.read(new ByteBufferAccessor(body), version);
+        } catch (RuntimeException e) {
+            throw new InvalidRequestException("a member's bytes are malformed", e);
+        }
+        return empty;
+    }
+
+    /**
+     * The topics that are subscribed to or assigned, found in linear time, so that it may run on an event loop. There are
+     * none if the bytes aren't a consumer's.
+     *
+     * @throws ExcessiveRequestException if they list too much, or many of their keys are equal
+     */
+    public static Set<String> topicsIn(ApiMessage empty, byte[] bytes) {
+        Set<String> topics = Set.of();
+        try {
+            // Every version begins like the first, whose only strings are topics.
+            topics = Screen.of(empty.getClass(), (short) 0).strings(bodyOf(bytes));
+            Screen.of(empty.getClass(), versionOf(empty, bytes)).check(bodyOf(bytes), Long.MAX_VALUE);
+        } catch (ExcessiveRequestException e) {
+            throw e;
+        } catch (InvalidRequestException _) {
+            // They are only passed on to other members. The coordinator gets none that haven't passed read().
+        }
+        return topics;
+    }
+
+    private static ByteBuffer bodyOf(byte[] bytes) {
+        if (bytes.length < Short.BYTES) {
+            throw new InvalidRequestException("a member's bytes have no version");
+        }
+        return ByteBuffer.wrap(bytes).position(Short.BYTES);
+    }
+
+    private static short versionOf(ApiMessage empty, byte[] bytes) {
+        return (short) Math.min(ByteBuffer.wrap(bytes).getShort(), empty.highestSupportedVersion());
+    }
+}

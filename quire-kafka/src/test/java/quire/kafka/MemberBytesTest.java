@@ -1,0 +1,128 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.SecureServer.errorsIn;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.model.Topic;
+
+/** Classic members' subscriptions and assignments look opaque, but the coordinator parses them for the newer protocol. */
+class MemberBytesTest {
+    private static final String LOOT = "mallory.loot";
+    private static final byte[] PLAIN = Members.subscription(LOOT, List.of(), true);
+    private static final List<String> EQUAL_KEYS = Collections.nCopies(14_000, "");
+
+    private final SecureServer node = new SecureServer();
+    private final Topic loot = node.broker.createTopic(LOOT, 1);
+    private final RawClient mallory = node.connectAs("mallory");
+    private final Members group = new Members(mallory, "mallory.group", loot);
+
+    MemberBytesTest() throws IOException {}
+
+    @AfterEach
+    void stop() {
+        mallory.close();
+        node.close();
+    }
+
+    @Test
+    void aSubscriptionThatStopsShortAfterEqualKeysIsRefusedUnparsed() {
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.NONE);
+
+        var answer = group.join("consumer", Members.subscription(LOOT, EQUAL_KEYS, false));
+
+        assertThat(errorsIn(answer)).containsExactly(Errors.INCONSISTENT_GROUP_PROTOCOL);
+    }
+
+    @Test
+    void soIsOneThatWasStoredBeforeAnUpgrade() {
+        group.lead("consumer", Members.subscription(LOOT, EQUAL_KEYS, false), Members.assignment(List.of(LOOT)));
+
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
+    }
+
+    @Test
+    void anAssignmentWithEqualKeysBesideANameThatIsNoTextIsNeverUpgraded() {
+        var own = Collections.nCopies(3000, LOOT);
+        var synced = group.lead("consumer", PLAIN, Members.assignment(with("mallory." + Members.NO_TEXT, own)));
+
+        assertThat(errorsIn(synced)).isEmpty();
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
+    }
+
+    @Test
+    void norIsOneWhoseNamesShareASlot() {
+        var synced = group.lead("consumer", PLAIN, Members.assignment(Members.inOneSlot("mallory.", 1620)));
+
+        assertThat(errorsIn(synced)).isEmpty();
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.INVALID_REQUEST);
+    }
+
+    @Test
+    void aNameThatIsNoTextHidesNoGuessAtAnotherTenantsTopics() {
+        node.broker.createTopic("acme.orders", 1);
+
+        var synced =
+                group.lead("consumer", PLAIN, Members.assignment(List.of("acme.orders", "mallory." + Members.NO_TEXT)));
+        group.joinInNewerProtocol();
+
+        assertThat(describe()).doesNotContain("acme");
+        assertThat(errorsIn(synced)).containsExactly(Errors.TOPIC_AUTHORIZATION_FAILED);
+    }
+
+    @Test
+    void theCoordinatorChecksTheNamesItselfWhoeverStoredThem() {
+        node.broker.createTopic("acme.orders", 1);
+        try (RawClient operator = node.connectAs("operator")) {
+            new Members(operator, "mallory.group", loot)
+                    .lead("consumer", PLAIN, Members.assignment(List.of("acme.orders")));
+        }
+
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+        assertThat(describe()).doesNotContain("acme");
+    }
+
+    @Test
+    void aGroupOfAnotherProtocolPassesAnyBytesOn() {
+        byte[] bytes = new byte[1000];
+        Arrays.fill(bytes, (byte) 0x7F);
+
+        SyncGroupResponseData synced = group.lead("connect", bytes, bytes);
+
+        assertThat(synced.assignment()).isEqualTo(bytes);
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
+    }
+
+    @Test
+    void aMemberThatHasAllTheNumberedTopicsOfItsQuotaIsUpgraded() {
+        var topics = IntStream.range(0, 1000)
+                .mapToObj(i -> "mallory.t" + i / 100 + ".q" + i % 100)
+                .toList();
+        group.lead("consumer", Members.subscription(LOOT, topics, true), Members.assignment(topics));
+
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.NONE);
+    }
+
+    private String describe() {
+        return mallory.call(
+                        new ConsumerGroupDescribeRequestData().setGroupIds(List.of("mallory.group")), ApiMessage.class)
+                .toString();
+    }
+
+    private static List<String> with(String first, List<String> rest) {
+        List<String> all = new ArrayList<>(rest);
+        all.addFirst(first);
+        return all;
+    }
+}
