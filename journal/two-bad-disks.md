@@ -4,6 +4,8 @@ We promise to survive one bad disk. [A fault test](unscrubbed-checkpoints.md) sh
 messages went without a word. These three changes don't widen the promise. They make a second bad disk rarer, its damage
 louder, and the way out complete. Each was reasoned out and has a scripted test; none was measured.
 
+The controllers have since come to [keep a commit position](old-disks-wait.md) after all.
+
 ## A journal that waits instead of forgetting
 
 The in-sync set was a pair: one disk emptied, the other an old copy. The old one won, because nothing in it shows its age.

@@ -11,6 +11,7 @@ import quire.controller.commit.PendingCommit;
 import quire.controller.commit.Quorum;
 import quire.controller.election.JournalRequestQueue;
 import quire.controller.election.LeaderElector;
+import quire.controller.election.ReportedFloors;
 import quire.controller.history.HistoryGuard;
 import quire.controller.history.IdFloors;
 import quire.controller.history.NodeHello;
@@ -65,6 +66,7 @@ final class ActiveController {
     private final HistoryGuard history;
     private final NodeRegistrar registrar;
     private final JournalRequestQueue journalRequests = new JournalRequestQueue();
+    private final ReportedFloors journalFloors = new ReportedFloors();
     private final AdminQueue adminRequests;
     private final TopicNameGuard topicNames;
     private long tick;
@@ -147,6 +149,7 @@ final class ActiveController {
                     decideSoon();
                 }
             }
+            case AboutJournal(JournalRequest.ReportFloor report) -> journalFloors.add(from, report, state.topology());
             case AboutJournal(JournalRequest request) -> {
                 journalRequests.add(from, request, state.topology());
                 if (journalRequests.isDue()) {
@@ -178,6 +181,7 @@ final class ActiveController {
         detector.tick();
         adminRequests.tick();
         journalRequests.tick();
+        journalFloors.tick(state.topology());
         auditor.tick();
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
@@ -238,6 +242,7 @@ final class ActiveController {
         if (journalRequests.isDue() || !pending.changes().isEmpty()) {
             journalRequests.takeAll().forEach(asked -> elector.handle(asked.member(), asked.request(), pending));
         }
+        journalFloors.raise(pending);
         elector.fillVacancies(pending);
         if (balanceDue) {
             balanceDue = false;

@@ -16,6 +16,9 @@ public sealed interface Change {
 
     record PutJournal(JournalRow row) implements Change {}
 
+    /** Far smaller than the row, since every journal that is being written has one every few seconds. */
+    record RaiseFloor(int journal, Floor floor) implements Change {}
+
     record PutTopic(Topic topic) implements Change {}
 
     record RemoveTopic(long number) implements Change {}
@@ -83,6 +86,11 @@ public sealed interface Change {
                     PutRoute.class,
                     (m, out) -> out.struct(m.route(), Route::write),
                     in -> new PutRoute(in.struct(Route::read)))
+            .add(
+                    24,
+                    RaiseFloor.class,
+                    (m, out) -> out.int32(m.journal()).struct(m.floor(), Floor::write),
+                    in -> new RaiseFloor(in.int32(), in.struct(Floor::read)))
             .add(
                     16,
                     PutAudit.class,

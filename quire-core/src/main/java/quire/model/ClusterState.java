@@ -172,6 +172,11 @@ public final class ClusterState {
                 when row.id() < 0 || row.id() > journals.size() ->
                     throw new MalformedException("there is no journal " + row.id() + " to change");
                 case Change.PutJournal(JournalRow row) -> journals.set(row.id(), row);
+                case Change.RaiseFloor(int id, Floor _)
+                when id < 0 || id >= journals.size() ->
+                    throw new MalformedException("there is no journal " + id + " to change");
+                case Change.RaiseFloor(int id, Floor floor) ->
+                    journals.set(id, journals.get(id).withFloorAtLeast(floor));
                 default -> {}
             }
         }

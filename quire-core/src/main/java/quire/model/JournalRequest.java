@@ -21,8 +21,13 @@ public sealed interface JournalRequest {
      * How long a restarted replica's log is, while the journal has no leader in this epoch.
      *
      * @param committedEnd how much of it the replica knows to be committed
+     * @param committedEpoch that of the last such entry
      */
-    record ReportLog(int journal, int epoch, int lastEpoch, long end, long committedEnd) implements JournalRequest {}
+    record ReportLog(int journal, int epoch, int lastEpoch, long end, long committedEnd, int committedEpoch)
+            implements JournalRequest {}
+
+    /** How far the leader of the floor's epoch has committed. It says so until the journal's row does. */
+    record ReportFloor(int journal, Floor floor) implements JournalRequest {}
 
     /** The leader of this epoch has met a replica, the witness, that has committed entries which its own log lacks. */
     record ReportFork(int journal, int epoch, int witness) implements JournalRequest {}
@@ -48,8 +53,14 @@ public sealed interface JournalRequest {
                             .int32(m.epoch())
                             .int32(m.lastEpoch())
                             .int64(m.end())
-                            .int64(m.committedEnd()),
-                    in -> new ReportLog(in.int32(), in.int32(), in.int32(), in.int64(), in.int64()))
+                            .int64(m.committedEnd())
+                            .int32(m.committedEpoch()),
+                    in -> new ReportLog(in.int32(), in.int32(), in.int32(), in.int64(), in.int64(), in.int32()))
+            .add(
+                    8,
+                    ReportFloor.class,
+                    (m, out) -> out.int32(m.journal()).struct(m.floor(), Floor::write),
+                    in -> new ReportFloor(in.int32(), in.struct(Floor::read)))
             .add(
                     3,
                     ReportFork.class,

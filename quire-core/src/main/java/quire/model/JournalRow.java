@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The controller's row for a journal.
  *
- * @param version rises with every change, for compare-and-set
+ * @param version rises with every change but that of the floor, for compare-and-set
  * @param epoch rises whenever the leader changes or a replica goes; it is also the leader epoch that clients see
  * @param leader a node in {@code inSync}, or {@link #NOBODY}
  * @param replicas three nodes, the {@link #preferredLeader} first, or four while the last takes over from {@code leaving}
  * @param inSync at least two members, each of which has flushed everything committed. Some may have stopped since.
  * @param leaving the replica that is dropped once its successor is in sync, or {@link #NOBODY}
  * @param lossEpoch the epoch in which an operator last accepted loss, or 0. Older logs may disagree with today's.
+ * @param floor no log that ends below it is elected, unless an operator accepts the loss
+ * @param unheard members that were away when logs were last compared, and may yet show that the others' disks were old
  */
 public record JournalRow(
         int id,
@@ -25,10 +27,26 @@ public record JournalRow(
         List<Member> inSync,
         int leaving,
         int lossEpoch,
-        JournalKind kind) {
+        JournalKind kind,
+        Floor floor,
+        List<Integer> unheard) {
     public static final int NOBODY = -1;
     public static final int COPIES = 3;
     public static final int MIN_COPIES = 2;
+
+    /** For a journal of whose log nothing is known yet. */
+    public JournalRow(
+            int id,
+            int version,
+            int epoch,
+            int leader,
+            List<Integer> replicas,
+            List<Member> inSync,
+            int leaving,
+            int lossEpoch,
+            JournalKind kind) {
+        this(id, version, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, Floor.NONE, List.of());
+    }
 
     /** A new journal, which the first of these nodes leads. */
     public static JournalRow create(int id, JournalKind kind, List<NodeInfo> nodes) {
@@ -90,28 +108,68 @@ public record JournalRow(
     /** Makes it {@linkplain #isUnverified unverified}, in an epoch above all that were lost. */
     public JournalRow unverified(int newEpoch) {
         List<Member> members = inSync.stream().map(Member::withoutIncarnation).toList();
-        return new JournalRow(id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch, kind);
+        return new JournalRow(
+                id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch, kind, floor, unheard);
     }
 
     /** For a new journal. Lost metadata may have had one with its id, whose logs and epochs must not pass for this one's. */
     public JournalRow bornIn(int era) {
-        return new JournalRow(id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era, kind);
+        return new JournalRow(
+                id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era, kind, floor, unheard);
     }
 
     public JournalRow withLeader(int newLeader) {
-        return new JournalRow(id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch, kind);
+        return new JournalRow(
+                id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch, kind, floor, unheard);
     }
 
     public JournalRow withEpoch(int higher) {
-        return new JournalRow(id, version + 1, higher, leader, replicas, inSync, leaving, lossEpoch, kind);
+        return new JournalRow(
+                id, version + 1, higher, leader, replicas, inSync, leaving, lossEpoch, kind, floor, unheard);
     }
 
     public JournalRow withInSync(List<Member> members) {
-        return new JournalRow(id, version + 1, epoch, leader, replicas, List.copyOf(members), leaving, lossEpoch, kind);
+        return new JournalRow(
+                id,
+                version + 1,
+                epoch,
+                leader,
+                replicas,
+                List.copyOf(members),
+                leaving,
+                lossEpoch,
+                kind,
+                floor,
+                unheard);
     }
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
-        return new JournalRow(id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch, kind);
+        List<Integer> staying = unheard.stream().filter(nodes::contains).toList();
+        return new JournalRow(
+                id,
+                version + 1,
+                epoch,
+                leader,
+                List.copyOf(nodes),
+                inSync,
+                newLeaving,
+                lossEpoch,
+                kind,
+                floor,
+                staying);
+    }
+
+    /** It keeps its version, or a leader's proposals would be overtaken by its own reports. */
+    public JournalRow withFloorAtLeast(Floor reached) {
+        return reached.isAbove(floor)
+                ? new JournalRow(
+                        id, version, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, reached, unheard)
+                : this;
+    }
+
+    public JournalRow withUnheard(List<Integer> nodes) {
+        return new JournalRow(
+                id, version + 1, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, floor, List.copyOf(nodes));
     }
 
     /** Whether the {@link #newcomer} is taking over from {@code leaving}. */
@@ -158,7 +216,9 @@ public record JournalRow(
                 .structs(inSync, Member::write)
                 .int32(leaving)
                 .int32(lossEpoch)
-                .constant(kind);
+                .constant(kind)
+                .struct(floor, Floor::write)
+                .list(unheard, (item, o) -> o.int32(item));
     }
 
     public static JournalRow read(ByteReader in) {
@@ -171,6 +231,8 @@ public record JournalRow(
                 in.structs(Member::read),
                 in.int32(),
                 in.int32(),
-                in.constant(JournalKind.values()));
+                in.constant(JournalKind.values()),
+                in.struct(Floor::read),
+                in.list(ByteReader::int32));
     }
 }

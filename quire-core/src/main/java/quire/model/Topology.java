@@ -63,7 +63,7 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
                 .toList();
         if (!down.isEmpty()) {
             return "nodes " + down + " to return: the last in sync were " + members
-                    + ", and it takes two of them to show which log is complete"
+                    + ", and it takes two of them, one with a disk that isn't an old copy, to show which log is complete"
                     + (members.size() - down.size() > 0 ? ". If a disk is lost, start its node with an empty one" : "");
         }
         boolean anyIntact =

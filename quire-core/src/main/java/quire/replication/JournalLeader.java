@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quire.model.Entry;
+import quire.model.Floor;
 import quire.model.Headroom;
 import quire.model.JournalLog;
 import quire.model.JournalRequest;
@@ -11,6 +12,7 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Payload;
+import quire.model.Ticks;
 import quire.model.Topology;
 import quire.protocol.ReplicationMessage;
 import quire.protocol.ReplicationMessage.Ack;
@@ -29,6 +31,7 @@ public final class JournalLeader {
     private Topology topology;
     private long confirmedRound;
     private boolean roundWanted;
+    private int ticksUntilFloorReport;
 
     /** Whether all is as it should be, so that acknowledgements needn't prompt a review of the in-sync set. */
     private boolean settled;
@@ -135,6 +138,20 @@ public final class JournalLeader {
         feeds.values().forEach(feed -> feed.tick(own.round));
         membership.tick(topology);
         advance();
+        ticksUntilFloorReport = Math.max(0, ticksUntilFloorReport - 1);
+        reportFloor();
+    }
+
+    /** At once after a pause, and then once a second for as long as the row lags. An idle journal says nothing. */
+    private void reportFloor() {
+        if (ticksUntilFloorReport > 0 || !isEstablished()) {
+            return;
+        }
+        Floor committed = new Floor(inSync.row().epoch(), log.committedEnd());
+        if (committed.isAbove(inSync.row().floor())) {
+            ticksUntilFloorReport = Ticks.PER_SECOND;
+            node.ask(new JournalRequest.ReportFloor(inSync.row().id(), committed));
+        }
     }
 
     /** Asks the controller to let another member lead. Call it again each tick until the epoch ends. */
@@ -207,6 +224,7 @@ public final class JournalLeader {
         // them.
         if (flushedByAll >= epochStartEnd && flushedByAll > log.committedEnd()) {
             log.commit(flushedByAll);
+            reportFloor();
         }
     }
 }

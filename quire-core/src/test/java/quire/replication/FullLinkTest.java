@@ -102,7 +102,9 @@ class FullLinkTest {
 
         @Override
         public void ask(JournalRequest request) {
-            requests.add(request);
+            if (!(request instanceof JournalRequest.ReportFloor)) {
+                requests.add(request);
+            }
         }
 
         @Override

@@ -41,6 +41,8 @@ final class Invariants {
     private final Set<SimulatedPartition> moved = new LinkedHashSet<>();
     private final Set<JournalState> verifiedStates = Collections.newSetFromMap(new IdentityHashMap<>());
 
+    private long decisions;
+
     Invariants(SimulatedCluster cluster) {
         this.cluster = cluster;
         this.world = cluster.world;
@@ -60,6 +62,10 @@ final class Invariants {
         return moved;
     }
 
+    long decisions() {
+        return decisions;
+    }
+
     List<Attempt> attempts() {
         return attempts;
     }
@@ -77,6 +83,18 @@ final class Invariants {
             }
             journal(row.id()).forfeited |= row.lossEpoch() != 0;
             checkMembers(row);
+            checkFloor(row);
+        }
+    }
+
+    private void checkFloor(JournalRow row) {
+        JournalHistory history = journal(row.id());
+        long end = row.floor().end();
+        if (!history.forfeited
+                && end > 0
+                && (end > history.end()
+                        || history.entry(end - 1).epoch() != row.floor().epoch())) {
+            throw world.violation("journal %d never committed its %s", row.id(), row.floor());
         }
     }
 
@@ -95,6 +113,7 @@ final class Invariants {
 
     /** A partition that has never moved has its journal's epoch and leader, which are checked with the row. */
     void onRoutes(Topology before, ChangeSet commit) {
+        decisions += commit.changes().stream().allMatch(Change.RaiseFloor.class::isInstance) ? 0 : 1;
         int routes = 0;
         for (Change change : commit.changes()) {
             if (change instanceof Change.PutRoute(Route route)) {
@@ -124,7 +143,7 @@ final class Invariants {
     private static boolean follows(JournalRow row, JournalRow before) {
         boolean sameLeader = row.leader() == before.leader()
                 && Objects.equals(row.memberOn(row.leader()), before.memberOn(before.leader()));
-        return row.equals(before)
+        return row.equals(before.withFloorAtLeast(row.floor()))
                 || (row.version() > before.version()
                         && (row.epoch() > before.epoch() || (row.epoch() == before.epoch() && sameLeader)));
     }

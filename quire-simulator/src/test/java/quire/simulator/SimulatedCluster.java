@@ -215,6 +215,16 @@ public final class SimulatedCluster {
         return consensus.committed().version();
     }
 
+    /** The same, without those that only record how far journals have got. */
+    public long decisions() {
+        return invariants.decisions();
+    }
+
+    /** Runs until every journal is back with its preferred leader, since a write that meets a handover is refused. */
+    public void awaitPreferredLeaders() {
+        runUntil(() -> topology().journals().stream().noneMatch(JournalRow::awaitsPreferredLeader), SETTLING_LIMIT);
+    }
+
     public Duration elapsed() {
         return Duration.ofNanos(1000 * world.now());
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.JournalRequest;
 import quire.model.Message;
 import quire.protocol.ControlMessage;
 import quire.protocol.Messages;
@@ -102,6 +103,12 @@ public final class SimulatedNetwork {
                 && (envelope.message() instanceof ControlMessage.Commit
                         || envelope.message() instanceof ControlMessage.Backlog
                         || envelope.message() instanceof ControlMessage.Outset));
+    }
+
+    /** The controllers don't learn how far journals get, as they never have in the last moments before an outage. */
+    public Hold holdFloorReports() {
+        return hold(
+                envelope -> envelope.message() instanceof ControlMessage.AboutJournal(JournalRequest.ReportFloor _));
     }
 
     public Hold hold(Predicate<Envelope> which) {

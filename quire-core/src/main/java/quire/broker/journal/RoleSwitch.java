@@ -240,7 +240,8 @@ public final class RoleSwitch {
                     journal.row().epoch(),
                     journal.replica().epochBefore(journal.replica().end()),
                     journal.replica().end(),
-                    journal.replica().committedEnd()));
+                    journal.replica().committedEnd(),
+                    journal.replica().epochBefore(journal.replica().committedEnd())));
         }
     }
 

@@ -91,6 +91,8 @@ public final class PendingCommit {
             if (row.id() >= committed.journals().size()
                     || row.version() != committed.journal(row.id()).version()) {
                 changes.add(new Change.PutJournal(row));
+            } else if (row.floor().isAbove(committed.journal(row.id()).floor())) {
+                changes.add(new Change.RaiseFloor(row.id(), row.floor()));
             }
         }
         changes.addAll(otherChanges);

@@ -42,10 +42,10 @@ public final class LeaderElector {
         switch (request) {
             case ProposeInSync proposal
             when row.isLedBy(from) && proposal.version() == row.version() ->
-                pending.put(row.withInSync(
+                pending.put(
                         isAcceptable(proposal.members(), from, row, pending.topology())
-                                ? proposal.members()
-                                : row.inSync()));
+                                ? withMembers(row, proposal.members(), pending.topology())
+                                : row.withInSync(row.inSync()));
             case Resign resign
             when row.isLedBy(from) && resign.epoch() == row.epoch() -> resign(from, resign, row, pending);
             case ReportLog report
@@ -56,6 +56,15 @@ public final class LeaderElector {
                 pending.put(LogComparisonElection.halt(row, fork.witness()));
             default -> {}
         }
+    }
+
+    /** A running member has had its log compared by the leader, or else holds up every commit until it has. */
+    private static JournalRow withMembers(JournalRow row, List<Member> members, Topology topology) {
+        List<Integer> unheard = row.unheard().stream()
+                .filter(node ->
+                        members.stream().noneMatch(member -> member.node() == node && topology.isRunning(member)))
+                .toList();
+        return (unheard.equals(row.unheard()) ? row : row.withUnheard(unheard)).withInSync(members);
     }
 
     private static boolean isAcceptable(List<Member> members, Member leader, JournalRow row, Topology topology) {

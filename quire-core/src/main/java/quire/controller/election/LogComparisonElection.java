@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.membership.FailureDetector;
+import quire.model.Floor;
 import quire.model.JournalRequest.ReportLog;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -24,14 +25,24 @@ import quire.model.Topology;
  * <p>Each member's disk had all that was committed, but any one disk may have been swapped for an older copy, and its
  * node can't tell. So one log proves nothing, while the longer of two does.
  *
- * <p>Two bad disks can defeat that. A replica outside the set can't make up for them, but it may expose them, by having
- * committed more than any member holds. The journal then waits for an operator.
+ * <p>Two bad disks can defeat that. They are exposed by the row's floor, or by a replica that has committed more than they
+ * hold. The journal then waits for the remaining member, or else for an operator.
  */
 final class LogComparisonElection {
     private static final Logger LOG = LoggerFactory.getLogger(LogComparisonElection.class);
     private static final int ROLL_CALL_SECONDS = 3;
 
-    private record ReportedLog(Member from, ReportLog log) {}
+    private static final int STRAGGLER_SECONDS = 5;
+
+    private record ReportedLog(Member from, ReportLog log) {
+        Floor committed() {
+            return new Floor(log.committedEpoch(), log.committedEnd());
+        }
+
+        boolean isBelow(Floor floor) {
+            return floor.isAbove(new Floor(log.lastEpoch(), log.end()));
+        }
+    }
 
     private static final Comparator<ReportedLog> BY_LENGTH = Comparator.comparingInt(
                     (ReportedLog answer) -> answer.log().lastEpoch())
@@ -69,6 +80,9 @@ final class LogComparisonElection {
         if (!corroborated && !(intact > 0 && allMembers && !mayYetHearMore(row, answers, topology))) {
             return Optional.empty();
         }
+        if (!allMembers && (mayYetHearMore(row, answers, topology) || anyHasJustStarted(fromMembers))) {
+            return Optional.empty();
+        }
         ReportedLog longest = Collections.max(
                 fromMembers,
                 BY_LENGTH
@@ -77,8 +91,15 @@ final class LogComparisonElection {
                                 answer -> answer.from().node() == row.replicas().getFirst()));
         for (ReportedLog witness : answers) {
             if (witness.log().committedEnd() > longest.log().end()) {
-                return allMembers ? Optional.of(distrustDisks(row, witness, longest)) : Optional.empty();
+                String proof = "node " + witness.from().node() + " has committed "
+                        + witness.log().committedEnd();
+                return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
             }
+        }
+        if (longest.isBelow(row.floor())) {
+            String proof = "its leader in epoch " + row.floor().epoch() + " had committed "
+                    + row.floor().end();
+            return allMembers ? Optional.of(distrustDisks(row, proof, longest)) : Optional.empty();
         }
         if (!corroborated) {
             LOG.warn(
@@ -87,13 +108,33 @@ final class LogComparisonElection {
                     row.id(),
                     longest.from().node());
         }
-        return Optional.of(makeLeader(longest, row));
+        return Optional.of(makeLeader(longest, withFindings(row, answers)));
+    }
+
+    /** However long the outage was, the nodes that it struck come back at about the same time. */
+    private boolean anyHasJustStarted(List<ReportedLog> answers) {
+        return answers.stream()
+                .anyMatch(answer -> detector.startedWithin(answer.from().node(), STRAGGLER_SECONDS));
+    }
+
+    /** The floor keeps logs that have just been shown to be old from electing each other, should the winner stop. */
+    private static JournalRow withFindings(JournalRow row, List<ReportedLog> answers) {
+        JournalRow next = row.withUnheard(Stream.concat(
+                        row.unheard().stream(), row.inSync().stream().map(Member::node))
+                .distinct()
+                .filter(node ->
+                        answers.stream().noneMatch(answer -> answer.from().node() == node))
+                .toList());
+        for (ReportedLog answer : answers) {
+            next = next.withFloorAtLeast(answer.committed());
+        }
+        return next;
     }
 
     /**
-     * Nobody knows who was last in sync, but it was two of the replicas, so a complete log is here once all but one have
-     * answered. Two logs alone prove nothing, since both may be on nodes that the journal has left. A single log will do if
-     * it was in sync when last heard of, and no node is left to hear from.
+     * Nobody knows who was last in sync, and the controllers' own disks may well be old, so the only complete log may be that
+     * of any replica, and all must answer. One that has no log may have passed it on to any node. A single log will do if it
+     * was in sync when last heard of.
      */
     private Optional<JournalRow> electUnverified(JournalRow row, List<ReportedLog> answers, Topology topology) {
         List<NodeInfo> absent = topology.nodes().values().stream()
@@ -102,25 +143,30 @@ final class LogComparisonElection {
         // Nodes that the table has never heard of need a moment to speak up too.
         boolean isEarly = answers.stream()
                 .allMatch(answer -> detector.startedWithin(answer.from().node(), ROLL_CALL_SECONDS));
-        if (isEarly || mayYetHearMore(row, answers, topology) || absent.stream().anyMatch(detector::mayBeStarting)) {
+        if (isEarly || answers.size() < row.replicas().size() || absent.stream().anyMatch(detector::mayBeStarting)) {
             return Optional.empty();
         }
         List<ReportedLog> logs =
                 answers.stream().filter(answer -> answer.log().end() > 0).toList();
-        int silent = row.replicas().size() - answers.size();
-        boolean enough = (logs.size() >= JournalRow.MIN_COPIES && silent < JournalRow.MIN_COPIES)
-                || (absent.isEmpty() && logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
-        return enough
-                ? Optional.of(makeLeader(Collections.max(logs, BY_LENGTH), settled(row, answers)))
+        ReportedLog longest = Collections.max(answers, BY_LENGTH);
+        boolean enough = (absent.isEmpty() || logs.size() == answers.size())
+                && (logs.size() >= JournalRow.MIN_COPIES
+                        || logs.stream().anyMatch(answer -> row.hasDiskOf(answer.from())));
+        return enough && !longest.isBelow(row.floor())
+                ? Optional.of(makeLeader(longest, settled(row, answers)))
                 : Optional.empty();
     }
 
-    /** Gives an unverified journal to the nodes with the longest logs. Only those that hold one count as evidence. */
+    /**
+     * Gives an unverified journal to the nodes with the longest logs. A shorter one may lack acknowledged messages, so its disk
+     * is no evidence until it has caught up.
+     */
     private static JournalRow settled(JournalRow row, List<ReportedLog> answers) {
+        ReportedLog longest = Collections.max(answers, BY_LENGTH);
         List<Member> members = new ArrayList<>();
         for (ReportedLog answer : answers.stream().sorted(BY_LENGTH.reversed()).toList()) {
             members.add(
-                    answer.log().end() > 0
+                    answer.log().end() > 0 && BY_LENGTH.compare(answer, longest) == 0
                             ? answer.from().withoutIncarnation()
                             : answer.from().withoutDisk());
         }
@@ -143,14 +189,13 @@ final class LogComparisonElection {
     }
 
     /** It goes into the row, so that the journal says why it waits, and still waits when the witness has gone. */
-    private static JournalRow distrustDisks(JournalRow row, ReportedLog witness, ReportedLog longest) {
+    private static JournalRow distrustDisks(JournalRow row, String proof, ReportedLog longest) {
         LOG.error(
-                "Journal {} has lost acknowledged messages: node {} has committed {} entries, but the in-sync replicas"
+                "Journal {} has lost acknowledged messages: {} entries, but the in-sync replicas"
                         + " hold only {}. It takes no writes until you run `quire journal accept-loss {}`. If a node was"
                         + " started with the wrong disk, give it the right one first.",
                 row.id(),
-                witness.from().node(),
-                witness.log().committedEnd(),
+                proof,
                 longest.log().end(),
                 row.id());
         return row.withInSync(row.inSync().stream().map(Member::withoutDisk).toList());

@@ -133,6 +133,8 @@ public final class PartitionMover {
         JournalRow target = pending.topology().journal(asked.move().to());
         if (source.epoch() == asked.epoch()
                 && source.isLedBy(asked.leader())
+                // A member that was away may yet halt the journal, and a partition that had left would escape that.
+                && source.unheard().isEmpty()
                 && canReceive(target, pending.topology())) {
             pending.add(new Change.PutRoute(route.movedTo(target, source)));
         }

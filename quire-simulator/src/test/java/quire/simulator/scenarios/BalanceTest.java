@@ -111,13 +111,13 @@ class BalanceTest {
     @Test
     void nodesThatAreAllSlowAreLeftAlone() {
         cluster.healAndSettle();
-        long version = cluster.metadataVersion();
+        long version = cluster.decisions();
 
         Skew.quiet(cluster, onePerJournal());
         cluster.nodes().forEach(node -> node.slowDisk(ofMillis(60)));
         cluster.runFor(ofSeconds(50));
 
-        assertThat(cluster.metadataVersion()).isEqualTo(version);
+        assertThat(cluster.decisions()).isEqualTo(version);
     }
 
     private List<SimulatedPartition> onePerJournal() {

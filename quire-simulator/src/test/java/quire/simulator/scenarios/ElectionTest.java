@@ -75,13 +75,13 @@ class ElectionTest extends OneJournalStory {
         var stalled = cluster.nodes().stream()
                 .filter(node -> node != cluster.activeController() && node != cluster.node(nextController()))
                 .toList();
-        long version = cluster.metadataVersion();
+        long version = cluster.decisions();
 
         stalled.forEach(SimulatedNode::pause);
         cluster.runFor(ofSeconds(3));
         cluster.healAndSettle();
 
-        assertThat(cluster.metadataVersion()).isEqualTo(version);
+        assertThat(cluster.decisions()).isEqualTo(version);
     }
 
     private int nextController() {

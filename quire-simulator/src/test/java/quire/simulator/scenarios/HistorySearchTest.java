@@ -125,6 +125,7 @@ class HistorySearchTest extends RemotePieceStory {
         old.kill();
         orders.awaitLeaderOtherThan(old);
         cluster.healAndSettle();
+        cluster.awaitPreferredLeaders();
         leaveBehind(200);
         writeFive();
 

@@ -352,6 +352,7 @@ class LostMetadataTest {
     }
 
     private void assertEveryJournalTakesWrites() {
+        cluster.awaitPreferredLeaders();
         cluster.createTopic("probe", cluster.topology().journals().size(), Map.of())
                 .forEach(partition -> partition.produce("probe").awaitAcknowledged());
     }

@@ -55,7 +55,10 @@ class MovePolicyTest {
                 .map(SimulatedPartition::journal)
                 .containsOnly(tenant.getLast().journal());
         assertThat(tenant).map(partition -> partition.route().piece()).containsExactly(2, 2, 2, 0, 0);
-        assertThat(cluster.topology().journals()).isEqualTo(journals);
+        assertThat(cluster.topology().journals())
+                .usingRecursiveComparison()
+                .ignoringFields("floor")
+                .isEqualTo(journals);
         assertThat(hot).map(partition -> partition.consumeAll().subList(0, 3)).isEqualTo(first);
     }
 

@@ -130,6 +130,7 @@ class OutageTest extends OneJournalStory {
 
     /** A's disk is from before "paid", and B's is empty. Only C, which fell out of the set later, can tell. */
     private void spoilBothInSyncDisks() {
+        cluster.network().holdFloorReports();
         var old = a.copyDisk();
         orders.produce("paid").awaitAcknowledged();
         orders.produce("packed").awaitAcknowledged();

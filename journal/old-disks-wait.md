@@ -1,0 +1,30 @@
+# Two old disks wait for the third replica
+
+**How it showed.** All three replicas were down, and two came back from snapshots, or one from a snapshot and one empty. The
+journal went on at once and reused offsets, even if the complete replica started a second later. That replica then halted the
+journal, but a partition that had moved out meanwhile went on, with 114 acknowledged writes gone.
+
+**Cause.** Two disks with the right ids counted as proof, and nothing outside the three disks knew how far the journal had got.
+
+**Fix.**
+
+- A leader reports its committed position at its first commit, and once a second while it rises. The controller records the
+  reports within 2 s, or with a failover's commit, as the row's `Floor`. No log below the floor is elected.
+- An election raises the floor to what any replica has committed, so the losers can't elect each other if the winner stops.
+- An absent member gets 5 s from when the others started, however long the outage was.
+- The row names the members that an election didn't hear. No partition moves out until they are in sync again, or replaced.
+
+**Tests.** `OldDisksTest`. The simulator checks at each commit that the floor is an entry that was committed.
+
+**Cost.** While anything is written, one metadata commit every 2 s, of about 25 bytes for each journal that has advanced. An
+idle cluster makes none. A cold start with a node down takes 5 s longer, and that node's journals give up no partition, however
+hot, until it is back or replaced. Controllers that are restored from a backup are now noticed even if only messages were written
+since. The row has two new fields, and there is a new kind of change and of request.
+
+**What remains, and why.** Take two histories. In one, the power goes just after message 1. In the other, A's and B's disks are copied
+at that moment, message 2 is acknowledged, the power goes before the next report, and the copies are put back. C stays down in both.
+A, B and the controllers then hold the same bytes in both, so they must act alike. Going on loses message 2 in the second, and waiting
+breaks the cold start with one node down in the first. Waiting for every member was tried, and fails eight tests of that promise.
+The only other way is to record every write on a fourth machine before it is acknowledged, which is a fourth replica, and
+moves the same argument to three copies. So copies from the last 3 s can still lose what followed them, until C returns and halts the
+journal. `OldDisksTest.twoCopiesFromTheLastSeconds…` shows it, and is expected to fail.
