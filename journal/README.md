@@ -151,3 +151,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [honest-names-that-crowd](honest-names-that-crowd.md): a Metadata request for a tenant's own numbered topics was refused
 - [Two old disks wait for the third replica](old-disks-wait.md)
 - [After lost metadata, stale logs don't outvote the complete one](stale-logs-after-lost-metadata.md)
+- [changed-list-of-controllers](changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain
+- [a-second-cluster-on-empty-folders](a-second-cluster-on-empty-folders.md): empty controllers founded a new cluster beside the running nodes

@@ -30,6 +30,10 @@ public final class ByteReader {
         this.end = buffer.limit();
     }
 
+    public boolean isAtEnd() {
+        return buffer.position() == end;
+    }
+
     public byte int8() {
         return isPresent(1) ? buffer.get() : 0;
     }

@@ -6,14 +6,21 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import quire.quorum.Founders;
 
 /** Keeps a node from taking a wrong folder for an empty disk, and then filling it with copies of all its journals. */
 final class DataFolder {
     private static final int NAMES_SHOWN = 3;
 
     /** What an empty disk may hold: a file system's own folder, and what is left when the node's two folders are removed. */
-    private static final Set<String> HARMLESS =
-            Set.of("lost+found", "catalog.cache", "catalog.next", BookmarkFile.NAME, BookmarkFile.NAME + ".next");
+    private static final Set<String> HARMLESS = Set.of(
+            "lost+found",
+            "catalog.cache",
+            "catalog.next",
+            BookmarkFile.NAME,
+            BookmarkFile.NAME + ".next",
+            Founders.FILE_NAME,
+            "writing.tmp");
 
     private DataFolder() {}
 
@@ -41,6 +48,16 @@ final class DataFolder {
                 + (meant.isEmpty()
                         ? "; give --data an empty folder, or this node's own"
                         : "; did you mean one of " + meant + "?"));
+    }
+
+    /** @throws IOException with a one-line message, if the folder's cluster has other controllers */
+    static void checkFounders(NodeConfig config) throws IOException {
+        if (isOfANode(config.data())) {
+            config.founders().check(config.data(), config.voterFolder());
+        } else {
+            // An emptied folder may be meant for a new cluster.
+            Files.deleteIfExists(config.data().resolve(Founders.FILE_NAME));
+        }
     }
 
     private static boolean isOfANode(Path folder) {

@@ -47,6 +47,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     /** About what one remembered producer takes, so that an eighth of the heap bounds them all. */
     private static final int HEAP_BYTES_PER_PRODUCER = 8 * 240;
 
+    /** A running node tries its controllers five times a second, and gives up on a dial after one. */
+    private static final int CALLING_MILLIS = 2000;
+
+    private final NodeConfig config;
+    private final Member self;
     private final Fuse fuse;
     private final Pace pace = new Pace();
     private final EventLoop loop = Sockets.newLoop("engine", pace);
@@ -61,8 +66,10 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Engine engine;
     private volatile @Nullable Voter voter;
     private boolean isPreparedForBacklogs;
+    private boolean hasKeptFounders;
 
     EngineHost(NodeConfig config, @Nullable Tls tls, Fuse fuse) throws IOException {
+        this.config = config;
         this.fuse = fuse;
         this.catalogFile = new CatalogFile(config.data());
         this.engineThread = fuse.guard(loop);
@@ -80,7 +87,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
                         .withMaxBytes(maxDiskBytes == 0 ? Long.MAX_VALUE : maxDiskBytes),
                 storeThreads,
                 random);
-        Member self = new Member(config.id(), random.nextLong(), store.diskId());
+        this.self = new Member(config.id(), random.nextLong(), store.diskId());
         this.links = new PeerLinks(loop, self, config.address(), config.bindHost(), tls, config.controllers(), this);
         Settings settings = config.settings();
         var engineConfig = new EngineConfig(
@@ -112,8 +119,20 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     void start(@Nullable Voter localVoter) throws IOException {
         voter = localVoter;
         links.listen();
+        if (localVoter != null) {
+            awaitCallers(localVoter, CALLING_MILLIS / Ticks.MILLIS);
+        }
         loop.scheduleWithFixedDelay(() -> fuse.run(engine::tick), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
         new Chore(task -> loop.schedule(task, 1, TimeUnit.SECONDS), maintenance, this::review).schedule();
+    }
+
+    /** In turns of the loop that takes the calls, so that a pause doesn't count as time in which nobody called. */
+    private void awaitCallers(Voter local, long ticks) {
+        if (ticks == 0) {
+            local.quorum().callersHadTime();
+        } else {
+            loop.schedule(() -> awaitCallers(local, ticks - 1), Ticks.MILLIS, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void review() {
@@ -182,6 +201,14 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     @Override
+    public void calledBy(int node, long clusterId) {
+        Voter local = voter;
+        if (local != null) {
+            local.quorum().calledBy(node, clusterId);
+        }
+    }
+
+    @Override
     public void foreign(int node) {
         fuse.run(() -> engine.onForeignNode(node));
     }
@@ -228,6 +255,10 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public void topologyChanged(Topology topology) {
         links.topologyChanged(topology);
+        if (!hasKeptFounders && topology.isRegistered(self)) {
+            hasKeptFounders = true;
+            maintenance.execute(() -> config.founders().keepIn(config.data()));
+        }
     }
 
     @Override

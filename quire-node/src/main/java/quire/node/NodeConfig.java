@@ -13,6 +13,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import quire.model.Address;
+import quire.quorum.Founders;
 
 /**
  * All that a node is told when it starts. Making one that can't work throws {@link InvalidConfigException}.
@@ -100,6 +101,14 @@ public record NodeConfig(
         return Optional.of(settings.get(Settings.SECURITY_DIR))
                 .filter(folder -> !folder.isEmpty())
                 .map(Path::of);
+    }
+
+    Founders founders() {
+        return new Founders(List.copyOf(controllers.keySet()));
+    }
+
+    Path voterFolder() {
+        return data.resolve("controller");
     }
 
     public boolean isController() {

@@ -43,15 +43,9 @@ final class Voter implements Quorum.Listener {
                         voter.getValue().quorumPort()))
                 .toList();
         var clusterId = knownClusterId == 0 ? OptionalLong.empty() : OptionalLong.of(knownClusterId);
-        quorum = RatisQuorum.start(
+        quorum = RatisQuorum.startAmongNodes(
                 new QuorumConfig(
-                        config.id(),
-                        config.data().resolve("controller"),
-                        config.bindHost(),
-                        voters,
-                        clusterId,
-                        SCRUB_INTERVAL,
-                        tls),
+                        config.id(), config.voterFolder(), config.bindHost(), voters, clusterId, SCRUB_INTERVAL, tls),
                 this,
                 fuse::blow);
         Settings settings = config.settings();

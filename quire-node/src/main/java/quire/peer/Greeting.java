@@ -1,11 +1,13 @@
 package quire.peer;
 
+import java.util.List;
 import quire.model.Address;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.MalformedException;
 import quire.model.Member;
 import quire.model.Message;
+import quire.quorum.Founders;
 
 /**
  * The first frame each way on a connection. Big-endian.
@@ -20,18 +22,24 @@ import quire.model.Message;
  *   24    1 lane
  *   25   24 from           length, node, incarnation, disk
  *   49    . address        length, host, port
+ *    .    . controllers    count, then ids
  * </pre>
  *
  * @param clusterId 0 if the sender's disk belongs to no cluster yet
  * @param to the node that the sender believes it is talking to
  */
-record Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
+record Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane, Founders controllers) {
     private static final int MAGIC = 0x51_55_49_52;
 
     /** The newest version of the messages that this build speaks, and the oldest that it still understands. */
     static final int VERSION = 5;
 
     private static final int OLDEST_VERSION = 5;
+
+    /** As from a version that didn't name its controllers. */
+    Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
+        this(clusterId, from, address, to, lane, new Founders(List.of()));
+    }
 
     void write(ByteWriter out) {
         out.int32(MAGIC)
@@ -42,6 +50,7 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
                 .constant(lane)
                 .struct(from, Member::write)
                 .struct(address, Address::write);
+        controllers.write(out);
     }
 
     static Greeting read(ByteReader in) {
@@ -57,7 +66,7 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
         long clusterId = in.int64();
         int to = in.int32();
         Message.Lane lane = in.constant(Message.Lane.values());
-        return new Greeting(clusterId, in.struct(Member::read), in.struct(Address::read), to, lane);
+        return new Greeting(clusterId, in.struct(Member::read), in.struct(Address::read), to, lane, Founders.read(in));
     }
 
     boolean isForeignTo(long ownClusterId) {

@@ -10,10 +10,15 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.Address;
 import quire.model.Member;
 import quire.model.Message;
@@ -23,11 +28,13 @@ import quire.model.Topology;
 import quire.peer.shaping.Shaper;
 import quire.protocol.LinkMessage;
 import quire.protocol.Messages;
+import quire.quorum.Founders;
 import quire.security.Tls;
 import quire.security.admission.Stranger;
 
 /** One node's links to all the others. Any thread may send; all else happens on the loop. */
 public final class PeerLinks implements Network {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
     private static final int LANES = Message.Lane.values().length;
 
     /** Called on the loop. */
@@ -43,6 +50,9 @@ public final class PeerLinks implements Network {
         /** The node with this id belongs to another cluster. */
         void foreign(int node);
 
+        /** A node that belongs to a cluster has dialled this one. */
+        default void calledBy(int node, long clusterId) {}
+
         /** A peer has sent something that this node can neither read nor do without. */
         void fail(String reason);
 
@@ -53,6 +63,7 @@ public final class PeerLinks implements Network {
     private final EventLoop loop;
     private final Member self;
     private final Address address;
+    private final Founders controllers;
     private final Sockets sockets;
     private final PeerIdentities identities;
     private final Receiver receiver;
@@ -64,9 +75,10 @@ public final class PeerLinks implements Network {
     /** The connections of processes that have a running node's id, kept only to tell them so. */
     private final Map<Member, Channel> duplicates = new HashMap<>();
 
+    private final Set<Integer> warnedOf = new HashSet<>();
     private Topology topology = Topology.EMPTY;
 
-    /** @param seeds the nodes whose addresses are known before any metadata is */
+    /** @param seeds the controllers, whose addresses are known before any metadata is */
     public PeerLinks(
             EventLoop loop,
             Member self,
@@ -78,6 +90,7 @@ public final class PeerLinks implements Network {
         this.loop = loop;
         this.self = self;
         this.address = address;
+        this.controllers = new Founders(List.copyOf(seeds.keySet()));
         this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()), tls);
         this.identities = new PeerIdentities(seeds, tls == null ? (_, _) -> true : Tls::peerIs);
         this.addresses = new HashMap<>(seeds);
@@ -167,7 +180,7 @@ public final class PeerLinks implements Network {
 
     private void greet(Channel channel, int to, Message.Lane lane) {
         ByteBuf frame = channel.alloc().directBuffer();
-        frames.write(new Greeting(receiver.clusterId(), self, address, to, lane)::write, frame);
+        frames.write(new Greeting(receiver.clusterId(), self, address, to, lane, controllers)::write, frame);
         channel.writeAndFlush(frame, channel.voidPromise());
     }
 
@@ -180,12 +193,16 @@ public final class PeerLinks implements Network {
         if (dialled == null) {
             Stranger.on(channel).recognise();
             greet(channel, from, greeting.lane());
+            if (greeting.clusterId() != 0 && greeting.to() == self.node()) {
+                receiver.calledBy(from, greeting.clusterId());
+            }
         }
         boolean foreign = greeting.isForeignTo(receiver.clusterId());
         if (foreign && dialled != null) {
             receiver.foreign(dialled.node);
         }
         if (foreign
+                || hasOtherControllers(greeting, dialled != null)
                 || greeting.to() != self.node()
                 || from == self.node()
                 || (dialled != null && from != dialled.node)) {
@@ -202,6 +219,23 @@ public final class PeerLinks implements Network {
             duplicates.put(greeting.from(), channel);
             channel.closeFuture().addListener(_ -> duplicates.remove(greeting.from(), channel));
         }
+    }
+
+    /** Such a node is never heard, so it can't register. A node's disk says which list is right once it has joined. */
+    private boolean hasOtherControllers(Greeting greeting, boolean wasDialled) {
+        if (!controllers.contradict(greeting.controllers())) {
+            return false;
+        }
+        if (wasDialled && receiver.clusterId() == 0 && greeting.clusterId() != 0) {
+            receiver.fail(controllers.refusal(greeting.controllers()));
+        } else if (warnedOf.add(greeting.from().node())) {
+            LOG.warn(
+                    "Refusing node {}: its --controllers lists nodes {}, and this node's {}",
+                    greeting.from().node(),
+                    greeting.controllers().ids(),
+                    controllers.ids());
+        }
+        return true;
     }
 
     void deliver(Member from, Message message) {

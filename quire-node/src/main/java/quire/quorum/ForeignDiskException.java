@@ -7,9 +7,14 @@ import java.nio.file.Path;
 final class ForeignDiskException extends IOException {
     private static final long serialVersionUID = 1;
 
+    ForeignDiskException(String message) {
+        super(message);
+    }
+
     ForeignDiskException(Path directory, String owner, String expected) {
-        super("The controller's files in " + directory + " belong to " + owner + ", not to " + expected
-                + ". Give this node its own disk, or an empty one.");
+        super(
+                "The controller's files in " + directory + " belong to " + owner + ", not to " + expected
+                        + ". Give this node its own disk and the right controllers, and keep these files: they may be the only copy.");
     }
 
     static ForeignDiskException ofCluster(Path directory, long owner, long expected) {

@@ -6,7 +6,7 @@ import java.util.stream.Collectors;
 /**
  * Decides which cluster a voter belongs to.
  *
- * <p>Only the voter with the lowest id ever invents a cluster id, only when every disk is new, and it saves the id before
+ * <p>Only the voter with the lowest id ever invents a cluster id, only when every disk is new and no node of an existing cluster has called, and it saves the id before
  * telling anyone. The others copy it. So a crash at any step leaves either no id or one.
  */
 final class Founding {
@@ -21,7 +21,22 @@ final class Founding {
     /** This voter's disk is from another cluster than the majority's. */
     record Leave(long theirClusterId) implements Verdict {}
 
+    /** No voter knows of a cluster, but some node belongs to one. So this disk isn't new: it has lost that. */
+    record Bereft() implements Verdict {}
+
     private Founding() {}
+
+    /** As {@link #decide(Report, Survey)}, unless the callers show that founding would make a second cluster. */
+    static Verdict decide(Report own, Survey survey, Callers callers) {
+        Verdict verdict = decide(own, survey);
+        if (own.clusterId() != Report.NO_CLUSTER || verdict instanceof Join) {
+            return verdict;
+        }
+        if (callers.isEmpty()) {
+            return callers.hadTime() ? verdict : new Stay();
+        }
+        return verdict instanceof Found && survey.excuses(own) ? new Join(callers.clusterId()) : new Bereft();
+    }
 
     static Verdict decide(Report own, Survey survey) {
         if (own.stage() != VoteGate.Stage.WAITING) {

@@ -6,6 +6,7 @@ import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +21,8 @@ final class Gatekeeper {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path directory;
+    private final Founders founders;
+    private final Supplier<Callers> callers;
     private final long boot = RANDOM.nextLong();
     private final Stamps stamps = new Stamps(RANDOM::nextLong);
     private volatile Identity identity;
@@ -28,7 +31,13 @@ final class Gatekeeper {
     private volatile Set<Long> excusedBoots = Set.of();
 
     Gatekeeper(QuorumConfig config, Identity identity) {
+        this(config, identity, () -> Callers.NONE);
+    }
+
+    Gatekeeper(QuorumConfig config, Identity identity, Supplier<Callers> callers) {
+        this.callers = callers;
         this.directory = config.directory();
+        this.founders = config.founders();
         this.identity = identity;
         List<Integer> others =
                 config.others().stream().map(QuorumConfig.Voter::id).toList();
@@ -37,6 +46,14 @@ final class Gatekeeper {
 
     VoteGate gate() {
         return gate;
+    }
+
+    Callers callers() {
+        return callers.get();
+    }
+
+    Founders founders() {
+        return founders;
     }
 
     Stamps stamps() {
@@ -89,8 +106,9 @@ final class Gatekeeper {
     boolean review(Report own, LogEnd flushed) throws IOException {
         Survey heard = survey;
         VoteGate nextGate = gate.review(own, flushed, heard, IdFloors.secondsSinceOrigin(System.currentTimeMillis()));
-        Identity next = switch (Founding.decide(own, heard)) {
+        Identity next = switch (Founding.decide(own, heard, callers.get())) {
             case Founding.Stay _ -> identity;
+            case Founding.Bereft _ -> identity.with(DiskState.LOST);
             case Founding.Found _ -> identity.inCluster(RANDOM.nextLong(1, Long.MAX_VALUE));
             case Founding.Join(long clusterId) ->
                 heard.within(clusterId).isUnderWay()
@@ -99,6 +117,9 @@ final class Gatekeeper {
             case Founding.Leave(long theirs) -> throw ForeignDiskException.ofCluster(directory, clusterId(), theirs);
         };
         next = next.withTermFloor(Math.max(next.termFloor(), nextGate.termFloor()));
+        if (nextGate.stage() != VoteGate.Stage.WAITING) {
+            next = next.with(founders); // No sooner, so that a mistaken list can be corrected.
+        }
         if (nextGate.stage() == VoteGate.Stage.OPEN && !flushed.isEmpty()) {
             next = next.with(DiskState.KEPT);
         }

@@ -1,11 +1,11 @@
 package quire.quorum;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import quire.model.ByteReader;
+import quire.model.ByteWriter;
 
 /**
  * What a voter keeps on disk beside Ratis's files, in a {@link ChecksummedFile}.
@@ -16,11 +16,11 @@ import quire.model.ByteReader;
  *    4    8 clusterId  0 until it founds or joins one
  *   12    8 termFloor  stands in for votes that Ratis's own file may have forgotten
  *   20    1 disk
+ *   21    . founders   count, then ids; none until it has passed the gate
  * </pre>
  */
-record Identity(int nodeId, long clusterId, long termFloor, DiskState disk) {
+record Identity(int nodeId, long clusterId, long termFloor, DiskState disk, Founders founders) {
     private static final String FILE_NAME = "voter";
-    private static final int SIZE_BYTES = 21;
 
     /** Returns nothing if the file is missing or damaged. */
     static Optional<Identity> load(Path directory) throws IOException {
@@ -29,7 +29,8 @@ record Identity(int nodeId, long clusterId, long termFloor, DiskState disk) {
         }
         return ChecksummedFile.read(directory.resolve(FILE_NAME))
                 .map(ByteReader::new)
-                .map(in -> new Identity(in.int32(), in.int64(), in.int64(), in.constant(DiskState.values())));
+                .map(in -> new Identity(
+                        in.int32(), in.int64(), in.int64(), in.constant(DiskState.values()), Founders.read(in)));
     }
 
     static boolean exists(Path directory) {
@@ -37,21 +38,26 @@ record Identity(int nodeId, long clusterId, long termFloor, DiskState disk) {
     }
 
     Identity save(Path directory) throws IOException {
-        ByteBuffer out = ByteBuffer.allocate(SIZE_BYTES);
-        out.putInt(nodeId).putLong(clusterId).putLong(termFloor).put((byte) disk.code());
-        ChecksummedFile.write(directory.resolve(FILE_NAME), out.array());
+        ByteWriter out =
+                new ByteWriter().int32(nodeId).int64(clusterId).int64(termFloor).constant(disk);
+        founders.write(out);
+        ChecksummedFile.write(directory.resolve(FILE_NAME), out.toArray());
         return this;
     }
 
     Identity inCluster(long id) {
-        return new Identity(nodeId, id, termFloor, disk);
+        return new Identity(nodeId, id, termFloor, disk, founders);
     }
 
     Identity withTermFloor(long floor) {
-        return new Identity(nodeId, clusterId, floor, disk);
+        return new Identity(nodeId, clusterId, floor, disk, founders);
     }
 
     Identity with(DiskState state) {
-        return new Identity(nodeId, clusterId, termFloor, state);
+        return new Identity(nodeId, clusterId, termFloor, state, founders);
+    }
+
+    Identity with(Founders known) {
+        return new Identity(nodeId, clusterId, termFloor, disk, known);
     }
 }

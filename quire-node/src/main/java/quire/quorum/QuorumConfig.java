@@ -35,6 +35,10 @@ public record QuorumConfig(
         }
     }
 
+    Founders founders() {
+        return new Founders(voters.stream().map(Voter::id).toList());
+    }
+
     Voter self() {
         return voters.stream().filter(voter -> voter.id() == nodeId).findFirst().orElseThrow();
     }

@@ -3,6 +3,7 @@ package quire.quorum;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,8 +40,11 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     private volatile @Nullable VoterRun running;
     private volatile String whyNotRunning = "reading the controller's log";
     private volatile boolean diverged;
+    private final AtomicReference<Callers> callers;
 
-    private RatisQuorum(QuorumConfig config, Listener listener, Consumer<String> onFatal) throws IOException {
+    private RatisQuorum(QuorumConfig config, Listener listener, Consumer<String> onFatal, Callers callers)
+            throws IOException {
+        this.callers = new AtomicReference<>(callers);
         this.config = config;
         this.onFatal = onFatal;
         this.port = new QuorumPort(config);
@@ -57,9 +61,20 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
      */
     public static RatisQuorum start(QuorumConfig config, Listener listener, Consumer<String> onFatal)
             throws IOException {
+        return start(config, listener, onFatal, Callers.NONE);
+    }
+
+    /** The same for a voter that other nodes may call. It founds no cluster before {@link #callersHadTime}. */
+    public static RatisQuorum startAmongNodes(QuorumConfig config, Listener listener, Consumer<String> onFatal)
+            throws IOException {
+        return start(config, listener, onFatal, Callers.AWAITED);
+    }
+
+    private static RatisQuorum start(QuorumConfig config, Listener listener, Consumer<String> onFatal, Callers callers)
+            throws IOException {
         // Ratis always registers with JMX, whose start-up can overlap the rest of ours.
         Thread.ofPlatform().daemon().name("quorum-warm-up").start(ManagementFactory::getPlatformMBeanServer);
-        RatisQuorum quorum = new RatisQuorum(config, listener, onFatal);
+        RatisQuorum quorum = new RatisQuorum(config, listener, onFatal, callers);
         quorum.port.serve(quorum.new Requests());
         quorum.supervisor.start();
         return quorum;
@@ -86,6 +101,16 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         if (proposer != null && run != null) {
             proposer.handOver(run::mayVote);
         }
+    }
+
+    /** A node that belongs to a cluster takes this one for one of its controllers. */
+    public void calledBy(int node, long clusterId) {
+        callers.updateAndGet(known -> known.with(node, clusterId));
+    }
+
+    public void callersHadTime() {
+        callers.updateAndGet(Callers::inTime);
+        doorbell.ring();
     }
 
     /** Never blocks. */
@@ -133,6 +158,10 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         }
     }
 
+    private Callers callers() {
+        return Objects.requireNonNull(callers.get());
+    }
+
     private void supervise() {
         while (!stopping.get()) {
             Timestamp began = Timestamp.currentTime();
@@ -168,7 +197,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         Identity identity = VoterDisk.prepare(config, diverged);
         diverged = false;
         Alarm alarm = new Alarm();
-        try (VoterRun run = new VoterRun(config, identity, links, listener, alarm, doorbell::ring)) {
+        try (VoterRun run = new VoterRun(config, identity, this::callers, links, listener, alarm, doorbell::ring)) {
             running = run;
             try {
                 tend(run, alarm);

@@ -54,7 +54,8 @@ final class Surveyor implements AutoCloseable {
 
     private @Nullable Report ask() {
         try {
-            Frame reply = links.call(keeper.request(Frame.Kind.SURVEY, voter, Frame.EMPTY));
+            Frame reply = links.call(
+                    keeper.request(Frame.Kind.SURVEY, voter, keeper.founders().encode()));
             gone = reply.kind() != Frame.Kind.ANSWER;
             if (gone) {
                 return null;

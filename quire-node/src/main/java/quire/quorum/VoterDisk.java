@@ -56,9 +56,13 @@ final class VoterDisk {
         Path directory = config.directory();
         Files.createDirectories(directory);
         Optional<Identity> stored = Identity.load(directory);
-        Identity identity = stored.orElse(new Identity(config.nodeId(), Report.NO_CLUSTER, 0, DiskState.NEW));
+        Identity identity =
+                stored.orElse(new Identity(config.nodeId(), Report.NO_CLUSTER, 0, DiskState.NEW, Founders.UNKNOWN));
         if (identity.nodeId() != config.nodeId()) {
             throw new ForeignDiskException(directory, "node " + identity.nodeId(), "node " + config.nodeId());
+        }
+        if (config.founders().contradict(identity.founders())) {
+            throw new ForeignDiskException(config.founders().refusal(identity.founders()));
         }
         long known = config.knownClusterId().orElse(identity.clusterId());
         if (identity.clusterId() == Report.NO_CLUSTER && known != Report.NO_CLUSTER) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -42,6 +43,7 @@ final class VoterRun implements AutoCloseable {
     VoterRun(
             QuorumConfig config,
             Identity identity,
+            Supplier<Callers> callers,
             Links links,
             SerialListener listener,
             Trouble trouble,
@@ -50,7 +52,7 @@ final class VoterRun implements AutoCloseable {
         this.trouble = trouble;
         nodeId = config.nodeId();
         scrub = new VoterScrub(config.directory(), config.scrubInterval());
-        keeper = new Gatekeeper(config, identity);
+        keeper = new Gatekeeper(config, identity, callers);
         outbound = new Outbound(config, links, keeper);
         machine = new ListenerMachine(listener, VoterDisk.snapshots(config.directory()), keeper, trouble);
         surveyors = config.others().stream()
@@ -80,6 +82,10 @@ final class VoterRun implements AutoCloseable {
         }
         if (request.kind() != Frame.Kind.SURVEY) {
             return inbound.answer(request);
+        }
+        // Without answers it passes no gate, so voters with different lists never found a cluster or vote together.
+        if (keeper.founders().contradict(Founders.decode(request.body()))) {
+            return request.refusal();
         }
         if (keeper.stamps().surveyedBy(request.from(), request.token())) {
             hurry();
@@ -156,7 +162,7 @@ final class VoterRun implements AutoCloseable {
         logEnds.put(nodeId, own.logEnd().index() + 1);
         return new QuorumStatus(
                 own.stage() == VoteGate.Stage.OPEN,
-                WaitingReason.of(own, survey),
+                WaitingReason.of(own, survey, keeper.callers()),
                 livingLeader(),
                 division.getInfo().getCurrentTerm(),
                 division.getRaftLog().getLastCommittedIndex(),

@@ -10,15 +10,19 @@ final class WaitingReason {
     private WaitingReason() {}
 
     static String of(Report own, Survey everyone) {
+        return of(own, everyone, Callers.NONE);
+    }
+
+    static String of(Report own, Survey everyone, Callers callers) {
         return switch (own.stage()) {
             case OPEN -> "";
             case CATCHING_UP -> "catching up with the other controllers' log";
             case WAITING ->
-                own.clusterId() == Report.NO_CLUSTER ? forCluster(own, everyone) : forWitnesses(own, everyone);
+                own.clusterId() == Report.NO_CLUSTER ? forCluster(own, everyone, callers) : forWitnesses(own, everyone);
         };
     }
 
-    private static String forCluster(Report own, Survey survey) {
+    private static String forCluster(Report own, Survey survey, Callers callers) {
         if (!survey.allAnswered()) {
             return "waiting for " + controllers(survey.silent())
                     + ": this disk is empty, and it takes all controllers to found a cluster, or a majority to show one."
@@ -30,11 +34,14 @@ final class WaitingReason {
                 .distinct()
                 .count();
         if (clusters == 0 && (own.disk() == DiskState.LOST || survey.isUnderWay())) {
-            return forOperator("every controller's disk is empty or damaged");
+            return forOperator("every controller's disk is empty or damaged"
+                    + (callers.isEmpty()
+                            ? ""
+                            : ", though nodes " + callers.clusterByNode().keySet() + " belong to a cluster already"));
         }
         return clusters > 1
                 ? "this disk is empty, and " + controllers(survey.others())
-                        + " have disks from different clusters; remove the stray one"
+                        + " have disks from different clusters; give the stray one its own disk, and keep the one that it has now"
                 : "waiting for " + controllers(survey.others()) + " to agree that the cluster is new";
     }
 

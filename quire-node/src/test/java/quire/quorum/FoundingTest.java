@@ -42,6 +42,23 @@ class FoundingTest {
                 .isEqualTo(new Founding.Stay());
     }
 
+    @Test
+    void nobodyFoundsBeforeRunningNodesCouldHaveCalledNorAfterOneHas() {
+        Survey allNew = BY_FIRST.with(2, EMPTY).with(3, EMPTY);
+        Survey bySecond = Survey.begin(2, List.of(1, 3));
+
+        assertThat(Founding.decide(EMPTY, allNew, Callers.AWAITED)).isEqualTo(new Founding.Stay());
+        assertThat(Founding.decide(EMPTY, allNew, Callers.NONE)).isEqualTo(new Founding.Found());
+        assertThat(Founding.decide(EMPTY, allNew, Callers.NONE.with(4, 8))).isEqualTo(new Founding.Bereft());
+        assertThat(Founding.decide(EMPTY, bySecond, Callers.AWAITED.with(4, 8))).isEqualTo(new Founding.Bereft());
+    }
+
+    @Test
+    void aStrayCallerDoesNotKeepAnEmptyVoterFromTheOthersCluster() {
+        assertThat(Founding.decide(EMPTY, BY_FIRST.with(2, in(9)).with(3, in(9)), Callers.AWAITED.with(4, 8)))
+                .isEqualTo(new Founding.Join(9));
+    }
+
     private static Report in(long clusterId) {
         return report(clusterId, DiskState.KEPT, Stage.WAITING);
     }

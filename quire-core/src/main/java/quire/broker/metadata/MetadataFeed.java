@@ -141,7 +141,9 @@ public final class MetadataFeed {
                 && foreignVoters.add(id)
                 && 2 * foreignVoters.size() > voters.size()) {
             host.fail(
-                    "this data directory belongs to another cluster than the controllers given; use the right directory, or an empty one");
+                    "this data directory belongs to another cluster than the controllers given. Keep it, since it may hold the"
+                            + " only copy of its messages, and check --data and --controllers here, and that the controllers have"
+                            + " their own disks");
         }
     }
 

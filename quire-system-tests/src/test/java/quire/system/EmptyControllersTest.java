@@ -1,0 +1,79 @@
+package quire.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** All the controllers start on empty folders, as when their volumes don't mount, while another node goes on running. */
+@Execution(ExecutionMode.CONCURRENT)
+class EmptyControllersTest {
+    private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    @RegisterExtension
+    final TestCluster cluster = TestCluster.ofNodes(4).set("journals", 4);
+
+    @Test
+    void theyFoundNoSecondClusterAndGoOnOnceTheirDisksAreBack() throws IOException {
+        cluster.createTopic("orders", 4);
+        cluster.quireWithInput("paid\n", "produce", "orders").checked();
+        for (NodeProcess node : cluster.controllerNodes()) {
+            node.kill();
+            Files.move(node.data(), unmounted(node));
+        }
+        cluster.startStopped();
+        awaitReason("every controller's disk is empty or damaged, though nodes [4] belong to a cluster already");
+
+        // They remember it, though nobody calls any more.
+        cluster.killAll();
+        cluster.controllerNodes().forEach(NodeProcess::start);
+        awaitReason("every controller's disk is empty or damaged");
+
+        for (NodeProcess node : cluster.controllerNodes()) {
+            node.kill();
+            Directories.delete(node.data());
+            Files.move(unmounted(node), node.data());
+        }
+        cluster.startStopped();
+        cluster.awaitReady();
+        assertThat(cluster.quire("consume", "orders", "--until-end").checked()).isEqualTo("paid\n");
+    }
+
+    @Test
+    void anOperatorWhoAcceptsTheLossKeepsTheOtherNodesInTheCluster() {
+        for (NodeProcess node : cluster.controllerNodes()) {
+            node.kill();
+            Directories.delete(node.data());
+        }
+        cluster.startStopped();
+        awaitReason("belong to a cluster already");
+
+        cluster.quire("controller", "accept-loss", "--yes").checked();
+
+        NodeProcess survivor = cluster.node(4);
+        Await.until("the node that was left running stops", LIMIT, () -> !survivor.isRunning());
+        assertThat(survivor.log()).contains("start it again with the same disk");
+        survivor.start();
+        cluster.awaitReady();
+    }
+
+    private void awaitReason(String words) {
+        for (NodeProcess node : cluster.controllerNodes()) {
+            Await.until(
+                    node + " says: " + words,
+                    LIMIT,
+                    () -> node.get("/health/ready").body().contains(words));
+            assertThat(node.isReady()).isFalse();
+        }
+    }
+
+    private Path unmounted(NodeProcess node) {
+        return cluster.directory().resolve("unmounted-" + node.id());
+    }
+}
