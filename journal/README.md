@@ -153,3 +153,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [After lost metadata, stale logs don't outvote the complete one](stale-logs-after-lost-metadata.md)
 - [changed-list-of-controllers](changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain
 - [a-second-cluster-on-empty-folders](a-second-cluster-on-empty-folders.md): empty controllers founded a new cluster beside the running nodes
+- [a-trim-by-the-old-retention](a-trim-by-the-old-retention.md): nothing expires until a controller has confirmed the limits
+- [a-hot-journal-that-was-not-there-yet](a-hot-journal-that-was-not-there-yet.md): adding a node could end the controller's own
+- [a-piece-in-a-forgotten-journal](a-piece-in-a-forgotten-journal.md): a slow audit could end a hot journal's leader
+- [a-deleted-name-that-was-forgotten](a-deleted-name-that-was-forgotten.md): a name is forgotten only once every leader has heard of its deletion

@@ -250,6 +250,7 @@ final class ActiveController {
         }
         mover.decide(pending);
         auditor.decide(pending);
+        topicNames.forgetOldNames(pending);
         List<AdminQueue.PendingReply> replies = history.hasBegunTenure() ? administer(pending) : List.of();
         pending.journals().stream()
                 .skip(state.topology().journals().size())

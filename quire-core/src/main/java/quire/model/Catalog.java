@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The large half of the cluster's metadata, which never changes at failover. One thread writes; any may read. */
 public final class Catalog {
-    private static final int DELETED_NAMES_KEPT = 10_000;
-
     private record Owned(String tenant, long number) {}
 
     private final Tenants tenants = new Tenants();
@@ -174,6 +172,17 @@ public final class Catalog {
         return deletedNameHashes.contains(name.hashCode());
     }
 
+    /** For a controller's writing thread only. */
+    public int deletedNames() {
+        return deletedNameHashes.size();
+    }
+
+    void forgetDeletedNames(int kept) {
+        while (deletedNameHashes.size() > kept) {
+            deletedNameHashes.removeFirst();
+        }
+    }
+
     void skipNumbersBelow(long next) {
         nextTopicNumber = Math.max(nextTopicNumber, next);
     }
@@ -202,9 +211,6 @@ public final class Catalog {
             byTenant.remove(new Owned(topic.tenant(), number));
             countPartitions(topic, 0, -1);
             deletedNameHashes.addLast(topic.name().hashCode());
-            if (deletedNameHashes.size() > DELETED_NAMES_KEPT) {
-                deletedNameHashes.removeFirst();
-            }
         }
         return topic;
     }

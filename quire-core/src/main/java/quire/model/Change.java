@@ -36,6 +36,9 @@ public sealed interface Change {
 
     record PutAudit(PieceAudit audit) implements Change {}
 
+    /** Every leader has heard of all deletions of topics but the latest so many. */
+    record ForgetDeletedNames(int kept) implements Change {}
+
     Kinds<Change> KINDS = new Kinds<Change>("metadata change")
             .add(0, Founded.class, (m, out) -> out.int64(m.clusterId()), in -> new Founded(in.int64()))
             .add(
@@ -95,7 +98,12 @@ public sealed interface Change {
                     16,
                     PutAudit.class,
                     (m, out) -> out.struct(m.audit(), PieceAudit::write),
-                    in -> new PutAudit(in.struct(PieceAudit::read)));
+                    in -> new PutAudit(in.struct(PieceAudit::read)))
+            .add(
+                    30,
+                    ForgetDeletedNames.class,
+                    (m, out) -> out.int32(m.kept()),
+                    in -> new ForgetDeletedNames(in.int32()));
 
     static void write(Change value, ByteWriter out) {
         out.oneOf(KINDS, value);

@@ -122,6 +122,7 @@ public final class ClusterState {
                     catalog.skipNumbersBelow(topic.lastNumber() + 1);
                 }
                 case Change.RemoveTopic(long number) -> removeTopic(number, observer);
+                case Change.ForgetDeletedNames(int kept) -> catalog.forgetDeletedNames(kept);
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
                 case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);

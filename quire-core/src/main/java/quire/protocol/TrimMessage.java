@@ -39,6 +39,11 @@ public sealed interface TrimMessage extends Message {
     record TrimQuery(long partitionId, int number, long endOffset, long offset, long maxAgeMillis, long keptBytes) {
         public static final long NO_LIMIT = Long.MAX_VALUE;
 
+        /** Otherwise it is for DeleteRecords. */
+        public boolean isForRetention() {
+            return maxAgeMillis != NO_LIMIT || keptBytes != NO_LIMIT;
+        }
+
         void write(ByteWriter out) {
             out.int64(partitionId)
                     .int32(number)

@@ -24,7 +24,7 @@ final class Consensus {
     private static final long PROPOSAL_TIMEOUT = 2 * World.SECOND;
 
     /** @param command null for a confirmation of leadership */
-    private record Proposal(byte @Nullable [] command, CompletableFuture<Void> done) {}
+    private record Proposal(byte @Nullable [] command, CompletableFuture<Void> done, long flushedAt) {}
 
     private final SimulatedCluster cluster;
     private final World world;
@@ -37,6 +37,7 @@ final class Consensus {
     private long term;
     private long electionTime;
     private double falseFailures;
+    private long longestDelay;
     private Runnable afterCommit = () -> {};
 
     Consensus(SimulatedCluster cluster) {
@@ -67,6 +68,11 @@ final class Consensus {
     /** The share of proposals that are said to have failed, and then commit late. */
     void setFalseFailures(double share) {
         falseFailures = share;
+    }
+
+    /** Each commit takes up to this much longer, as when the controllers' disks are busy. */
+    void delayCommits(long longest) {
+        longestDelay = longest;
     }
 
     /** Elects another voter, if one can win, without telling the leader. */
@@ -158,6 +164,9 @@ final class Consensus {
 
     private void commitPending() {
         while (leader != null && leader.believesItLeads && !pending.isEmpty() && leader.hasMajority()) {
+            if (pending.getFirst().flushedAt() > world.now()) {
+                return;
+            }
             Proposal proposal = pending.remove();
             commit(proposal);
             leader.catchUp();
@@ -170,6 +179,7 @@ final class Consensus {
             log.add(proposal.command());
             Topology before = committed.topology();
             ChangeSet changes = ChangeSet.decode(proposal.command());
+            cluster.invariants.beforeCommit(changes);
             if (committed.apply(changes, ClusterState.Observer.NONE)) {
                 world.note(() -> "COMMIT " + Trace.describe(changes));
                 cluster.invariants.onMetadata(before, committed.topology());
@@ -221,7 +231,8 @@ final class Consensus {
             boolean failsFalsely = world.chance(falseFailures);
             world.after(failsFalsely ? 1 : PROPOSAL_TIMEOUT, () -> fail(done));
             if (leader == this) {
-                pending.add(new Proposal(command, done));
+                long delay = command == null || longestDelay == 0 ? 0 : world.between(1, longestDelay);
+                pending.add(new Proposal(command, done, world.now() + delay));
                 if (!failsFalsely) {
                     world.after(
                             cluster.blueprint.networkMicros + cluster.blueprint.flushMicros,

@@ -133,6 +133,12 @@ final class Invariants {
         }
     }
 
+    void beforeCommit(ChangeSet commit) {
+        if (commit.changes().stream().anyMatch(Change.PutTopic.class::isInstance)) {
+            cluster.partitions().forEach(partition -> partition.history.noteWhatIsDue());
+        }
+    }
+
     /** Only lost metadata can make a journal that has been seen appear anew. */
     private boolean follows(JournalRow row, Topology before) {
         return row.id() < before.journals().size()

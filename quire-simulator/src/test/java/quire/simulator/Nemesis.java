@@ -50,6 +50,8 @@ final class Nemesis {
                         .ifPresent(node ->
                                 endLater(world.oneOf(List.of(Fault.values())).strike(cluster, node))));
         perhaps(0.5, operator::changeTopics);
+        perhaps(0.3, operator::changeRetention);
+        perhaps(0.2, this::slowCommits);
         perhaps(0.2, operator::limitStorage);
         perhaps(0.1, operator::alterAgainAndAgain);
         perhaps(0.15, this::cutPowerDuringRecovery);
@@ -155,6 +157,12 @@ final class Nemesis {
             cluster.network().setWeather(0, 0, 0);
             cluster.consensus.setFalseFailures(0);
         });
+    }
+
+    private void slowCommits() {
+        world.note(() -> "FAULT the controllers commit slowly");
+        cluster.consensus.delayCommits(world.between(100 * World.MILLI, 1500 * World.MILLI));
+        endLater(() -> cluster.consensus.delayCommits(0));
     }
 
     private double share() {

@@ -55,6 +55,15 @@ final class Operator {
         }
     }
 
+    /** A leader that is late to hear of it must not go on by the old limit. */
+    void changeRetention() {
+        Topic topic = world.oneOf(cluster.partitions()).topic();
+        boolean isByAge = world.chance(0.7);
+        String limit = world.chance(0.4) ? "-1" : "" + world.between(300, isByAge ? 6000 : 8000);
+        String key = isByAge ? Topic.RETENTION_MS : Topic.RETENTION_BYTES;
+        submit(new AdminCommand.ConfigureTopic(topic.number(), Map.of(key, limit), List.of()));
+    }
+
     /** No schedule writes this much, but its nodes must keep counting, and a wrong count would stall the producers. */
     void limitStorage() {
         String tenant = world.oneOf(cluster.partitions()).topic().tenant();

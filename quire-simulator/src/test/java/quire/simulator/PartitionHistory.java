@@ -27,6 +27,10 @@ final class PartitionHistory {
     private long nextOffset;
     private long bytesEver;
     private long trimAskedFor;
+
+    /** What lies before this was due by a limit that may since have been raised. */
+    private long wasDueBefore;
+
     private boolean mayForgetProducers;
 
     PartitionHistory(World world, SimulatedPartition partition) {
@@ -98,14 +102,26 @@ final class PartitionHistory {
         trimAskedFor = Math.max(trimAskedFor, offset);
     }
 
+    void noteWhatIsDue() {
+        for (Batch batch : batches.tailMap(wasDueBefore).values()) {
+            if (isDue(batch)) {
+                wasDueBefore = batch.endOffset();
+            }
+        }
+    }
+
+    private boolean isDue(Batch batch) {
+        // Journal time is in whole milliseconds, on several clocks.
+        return isExpired(batch, -5 * World.MILLI) || isBeyondSizeLimit(batch);
+    }
+
     void onTrim(long newStart) {
         if (newStart > nextOffset) {
             throw world.violation("%s was trimmed to %d, beyond its end", partition, newStart);
         }
         if (newStart > Math.max(startOffset, trimAskedFor)) {
             Batch last = batches.lowerEntry(newStart).getValue();
-            // Journal time is in whole milliseconds, on several clocks.
-            if (!isExpired(last, -5 * World.MILLI) && !isBeyondSizeLimit(last)) {
+            if (!isDue(last) && newStart > wasDueBefore) {
                 throw world.violation(
                         "%s was trimmed early: offset %d was %d ms old, with %d bytes after it",
                         partition,

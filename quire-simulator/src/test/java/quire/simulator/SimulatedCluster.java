@@ -211,6 +211,10 @@ public final class SimulatedCluster {
     }
 
     /** How many commits the controllers have made. */
+    public int deletedNames() {
+        return consensus.committed().catalog().deletedNames();
+    }
+
     public long metadataVersion() {
         return consensus.committed().version();
     }
@@ -249,6 +253,7 @@ public final class SimulatedCluster {
     public void heal() {
         network.heal();
         consensus.setFalseFailures(0);
+        consensus.delayCommits(0);
         nodes.forEach(SimulatedNode::heal);
     }
 

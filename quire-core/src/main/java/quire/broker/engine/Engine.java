@@ -34,6 +34,7 @@ import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
 import quire.broker.read.BacklogReads;
+import quire.broker.retention.LimitCheck;
 import quire.broker.retention.TrimRelay;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.broker.scheduling.SendScheduler;
@@ -144,6 +145,7 @@ public final class Engine implements Broker {
                 cluster,
                 messenger,
                 trimRelay,
+                new LimitCheck(catalog, this::sync),
                 leaders,
                 catchUpBudget,
                 maintenance,

@@ -17,6 +17,7 @@ import quire.broker.journal.RoleSwitch;
 import quire.broker.link.NodeMessenger;
 import quire.broker.move.JournalMoves;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.LimitCheck;
 import quire.broker.retention.ProducerExpiry;
 import quire.broker.retention.Retention;
 import quire.broker.retention.TrimRelay;
@@ -38,6 +39,7 @@ final class JournalAssembler {
     private final NodeMessenger messenger;
     private final TrimRelay trimRelay;
     private final TrimSearches trimSearches;
+    private final LimitCheck limitCheck;
     private final LeaderRoleFactory leaders;
     private final CatchUpBudget catchUpBudget;
     private final MaintenanceQueue maintenance;
@@ -52,6 +54,7 @@ final class JournalAssembler {
             ClusterState cluster,
             NodeMessenger messenger,
             TrimRelay trimRelay,
+            LimitCheck limitCheck,
             LeaderRoleFactory leaders,
             CatchUpBudget catchUpBudget,
             MaintenanceQueue maintenance,
@@ -65,6 +68,7 @@ final class JournalAssembler {
         this.messenger = messenger;
         this.trimRelay = trimRelay;
         this.trimSearches = new TrimSearches(messenger, host.maintenance(), host.engine());
+        this.limitCheck = limitCheck;
         this.leaders = leaders;
         this.catchUpBudget = catchUpBudget;
         this.maintenance = maintenance;
@@ -93,7 +97,14 @@ final class JournalAssembler {
                 roles,
                 moves,
                 new Retention(
-                        journal, cluster.catalog(), trimRelay, trimSearches, expiry, host.maintenance(), host.engine()),
+                        journal,
+                        cluster.catalog(),
+                        trimRelay,
+                        trimSearches,
+                        limitCheck,
+                        expiry,
+                        host.maintenance(),
+                        host.engine()),
                 new ReplicaRepair(journal, pullers.get(), trimmer),
                 new CopySource(replica, messenger, maintenance, host.engine(), config.copyReplyBytes()),
                 messenger,

@@ -22,7 +22,6 @@ import quire.broker.status.FollowerLatencyProbe;
 import quire.broker.status.TakeoverTimer;
 import quire.broker.status.Telemetry;
 import quire.model.Catalog;
-import quire.model.JournalKind;
 import quire.replication.JournalLeader;
 import quire.replication.Surroundings;
 
@@ -79,7 +78,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         var meter = new JournalLoadMeter(
                 journal.id(),
                 new ReplicaPieces(journal, catalog),
-                id -> journal.topology().journal(id).kind() == JournalKind.HOT);
+                id -> journal.topology().isHot(id));
         return new LeaderRole(
                 journal,
                 log,

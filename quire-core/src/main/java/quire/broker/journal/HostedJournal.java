@@ -141,7 +141,7 @@ public final class HostedJournal {
             return;
         }
         roles.tick();
-        // Out of touch with the controller, this node might not have heard that a topic is to be kept for longer.
+        // Nothing expires without a controller's word, so there is no use in searching the disk for it.
         retention.tick(surroundings.hearsController() ? roles.leaderLog() : null);
         moves.tick(roles.leaderLog());
         repair.tick();

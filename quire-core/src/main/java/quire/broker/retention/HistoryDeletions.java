@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.LimitCheck.Due;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.partition.Partition;
@@ -70,7 +71,8 @@ public final class HistoryDeletions {
         }
         var batch = new HistoryTrimBatch(journal);
         due.forEach((piece, offset) -> batch.trim(piece, offset, RetentionLimits.NONE));
-        batch.carryOut(log, network);
+        HistoryTrimmer.append(batch.wholePieces().stream().map(Due::trim).toList(), log);
+        batch.sendQuestions(network);
     }
 
     /** The leadership is over. */

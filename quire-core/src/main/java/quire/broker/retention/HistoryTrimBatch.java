@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.LimitCheck.Due;
 import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.Payload;
@@ -27,7 +27,7 @@ final class HistoryTrimBatch {
 
     private final LocalJournal journal;
     private final long nowMillis;
-    private final List<Payload.HistoryTrim> wholePieces = new ArrayList<>();
+    private final List<Due<Payload.HistoryTrim>> wholePieces = new ArrayList<>();
     private final Map<Integer, List<TrimQuery>> queries = new TreeMap<>();
     private final Map<Integer, List<ListedPiece>> unfreed = new TreeMap<>();
 
@@ -51,7 +51,7 @@ final class HistoryTrimBatch {
             }
             RetentionLimits own = limits.before(laterBytes);
             if (row.endOffset() <= offset || newestMillis < oldestKept || own.bytes() <= 0) {
-                wholePieces.add(new Payload.HistoryTrim(open.id(), row.emptied()));
+                wholePieces.add(new Due<>(open.id(), limits, new Payload.HistoryTrim(open.id(), row.emptied())));
                 return;
             }
             if (row.startOffset() < offset || row.oldestMillis() < oldestKept || row.retainedBytes() > own.bytes()) {
@@ -77,10 +77,11 @@ final class HistoryTrimBatch {
         }
     }
 
-    void carryOut(ControlLog log, Network network) {
-        if (!wholePieces.isEmpty()) {
-            log.appendControl(new Payload.TrimHistory(wholePieces));
-        }
+    List<Due<Payload.HistoryTrim>> wholePieces() {
+        return wholePieces;
+    }
+
+    void sendQuestions(Network network) {
         queries.forEach((to, all) ->
                 send(network, all, some -> new TrimMessage.LocateTrims(to, journal.id(), nowMillis, some)));
         unfreed.forEach((to, all) -> send(

@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.LimitCheck.Due;
 import quire.model.Catalog;
 import quire.model.Payload;
 import quire.model.Payload.HistoryTrim;
@@ -22,8 +23,10 @@ import quire.protocol.TrimMessage.TrimsLocated;
 final class HistoryTrimmer {
     private final LocalJournal journal;
     private final Catalog catalog;
+    private final LimitCheck limitCheck;
 
-    HistoryTrimmer(LocalJournal journal, Catalog catalog) {
+    HistoryTrimmer(LocalJournal journal, Catalog catalog, LimitCheck limitCheck) {
+        this.limitCheck = limitCheck;
         this.journal = journal;
         this.catalog = catalog;
     }
@@ -31,19 +34,33 @@ final class HistoryTrimmer {
     void onLocated(TrimsLocated answer, ControlLog log) {
         // Counting ages from the question makes a slow answer bring the next question forward, and never put it off.
         long askedAt = Math.min(answer.askedAtMillis(), journal.clock().nowMillis());
-        List<HistoryTrim> trims = new ArrayList<>();
+        List<HistoryTrim> requested = new ArrayList<>();
+        List<Due<HistoryTrim>> expired = new ArrayList<>();
         for (TrimLocation location : answer.locations()) {
-            if (trimFor(location, askedAt) instanceof HistoryTrim trim) {
-                trims.add(trim);
+            if (trimFor(location, askedAt) instanceof Due<HistoryTrim> due) {
+                if (location.query().isForRetention()) {
+                    expired.add(due);
+                } else {
+                    requested.add(due.trim());
+                }
             }
         }
+        append(requested, log);
+        expire(expired, log);
+    }
+
+    void expire(List<Due<HistoryTrim>> decided, ControlLog log) {
+        limitCheck.stillDue(decided).thenAccept(trims -> append(trims, log));
+    }
+
+    static void append(List<HistoryTrim> trims, ControlLog log) {
         if (!trims.isEmpty()) {
             log.appendControl(new Payload.TrimHistory(trims));
         }
     }
 
     /** Null if the answer is of no more use, or if the topic is now to keep more than was asked about. */
-    private @Nullable HistoryTrim trimFor(TrimLocation location, long askedAtMillis) {
+    private @Nullable Due<HistoryTrim> trimFor(TrimLocation location, long askedAtMillis) {
         TrimQuery query = location.query();
         if (!(openPieceOf(query.partitionId()) instanceof Partition open
                 && listed(open, query.number(), query.endOffset()) instanceof SealedPiece row
@@ -51,7 +68,8 @@ final class HistoryTrimmer {
             return null;
         }
         long laterBytes = open.retainedBytes() + open.piece().bytesAfter(row.number());
-        RetentionLimits limits = RetentionLimits.of(topic, catalog).before(laterBytes);
+        RetentionLimits whole = RetentionLimits.of(topic, catalog);
+        RetentionLimits limits = whole.before(laterBytes);
         if (query.maxAgeMillis() < limits.ageMillis() || query.keptBytes() < limits.bytes()) {
             return null;
         }
@@ -64,7 +82,8 @@ final class HistoryTrimmer {
                         location.startEpoch());
         // A piece that keeps all it has says nothing of whether the limit cuts an earlier one.
         boolean isSizeJudged = query.keptBytes() == limits.bytes() && row.retainedBytes() > limits.bytes();
-        return new HistoryTrim(open.id(), remainder, isSizeJudged ? open.bytesEver() : HistoryTrim.UNJUDGED);
+        var trim = new HistoryTrim(open.id(), remainder, isSizeJudged ? open.bytesEver() : HistoryTrim.UNJUDGED);
+        return new Due<>(open.id(), whole, trim);
     }
 
     void onFreed(PiecesFreed answer, ControlLog log) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.retention.LimitCheck.Due;
 import quire.model.Catalog;
 import quire.model.Network;
 import quire.model.Payload;
@@ -32,6 +33,7 @@ public final class Retention {
     private final Replica replica;
     private final Catalog catalog;
     private final Network network;
+    private final LimitCheck limitCheck;
     private final ProducerExpiry producerExpiry;
     private final Executor maintenance;
     private final Executor engine;
@@ -45,6 +47,7 @@ public final class Retention {
             Catalog catalog,
             Network network,
             TrimSearches searches,
+            LimitCheck limitCheck,
             ProducerExpiry producerExpiry,
             Executor maintenance,
             Executor engine) {
@@ -52,11 +55,12 @@ public final class Retention {
         this.replica = journal.replica();
         this.catalog = catalog;
         this.network = network;
+        this.limitCheck = limitCheck;
         this.producerExpiry = producerExpiry;
         this.maintenance = maintenance;
         this.engine = engine;
         this.schedule = new RetentionSchedule(replica, journal.clock(), catalog);
-        this.history = new HistoryTrimmer(journal, catalog);
+        this.history = new HistoryTrimmer(journal, catalog, limitCheck);
         this.sealed = new SealedPieceTrimmer(journal, catalog, network, searches);
     }
 
@@ -77,7 +81,7 @@ public final class Retention {
         }
     }
 
-    /** @param log null unless this node leads, and knows that its metadata is current */
+    /** @param log null unless this node leads, and hears a controller */
     public void tick(@Nullable ControlLog log) {
         if (log == null || !log.isOpen()) {
             // Nothing is done about them, but the schedule stays ready for when this node acts.
@@ -96,19 +100,22 @@ public final class Retention {
     }
 
     private void actOn(List<Partition> due, ControlLog log, long now) {
-        List<TrimPoint> points = new ArrayList<>();
+        List<Due<TrimPoint>> points = new ArrayList<>();
         List<Long> deleted = new ArrayList<>();
         var earlier = new HistoryTrimBatch(journal);
         for (Partition partition : due) {
             if (!(catalog.topicOfPartition(partition.id()) instanceof Topic topic)) {
-                deleted.add(partition.id());
+                if (schedule.isGone(partition)) {
+                    deleted.add(partition.id());
+                }
                 continue;
             }
             earlier.free(partition);
             if (schedule.trimDueMillis(partition) <= now) {
                 RetentionLimits limits = RetentionLimits.of(topic, catalog);
                 if (partition.piece().oldestRetained() == null) {
-                    points.add(TrimPoint.by(replica, partition, partition.startOffset(), limits, now));
+                    TrimPoint point = TrimPoint.by(replica, partition, partition.startOffset(), limits, now);
+                    points.add(new Due<>(partition.id(), limits, point));
                 } else {
                     earlier.trim(partition, 0, limits);
                 }
@@ -117,7 +124,8 @@ public final class Retention {
         if (!deleted.isEmpty()) {
             log.appendControl(new Payload.DeletePartitions(deleted));
         }
-        earlier.carryOut(log, network);
+        history.expire(earlier.wholePieces(), log);
+        earlier.sendQuestions(network);
         if (replica.earlyTrims().isEmpty()) {
             trim(points, log);
         } else {
@@ -137,25 +145,25 @@ public final class Retention {
                 .thenRun(() -> trimming = false);
     }
 
-    private void trim(List<TrimPoint> points, ControlLog log) {
+    private void trim(List<Due<TrimPoint>> points, ControlLog log) {
         if (points.isEmpty()) {
             return;
         }
         trimming = true;
         CompletableFuture.supplyAsync(() -> locate(points), maintenance)
-                .thenComposeAsync(
-                        trims -> trims.isEmpty()
-                                ? CompletableFuture.completedFuture(Outcome.OK)
-                                : log.appendControl(new Payload.Trims(trims)),
-                        engine)
+                .thenComposeAsync(limitCheck::stillDue, engine)
+                .thenCompose(trims -> trims.isEmpty()
+                        ? CompletableFuture.completedFuture(Outcome.OK)
+                        : log.appendControl(new Payload.Trims(trims)))
                 .whenCompleteAsync((_, _) -> trimming = false, engine);
     }
 
-    private List<Payload.Trim> locate(List<TrimPoint> points) {
-        List<Payload.Trim> trims = new ArrayList<>();
-        for (TrimPoint point : points) {
+    private List<Due<Payload.Trim>> locate(List<Due<TrimPoint>> points) {
+        List<Due<Payload.Trim>> trims = new ArrayList<>();
+        for (Due<TrimPoint> point : points) {
             try {
-                trims.add(point.locate(replica));
+                trims.add(
+                        new Due<>(point.pieceId(), point.limits(), point.trim().locate(replica)));
             } catch (IOException damaged) {
                 // The store has reported it for repair, and the partition stays due.
             }

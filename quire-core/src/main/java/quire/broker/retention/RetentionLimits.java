@@ -16,6 +16,10 @@ record RetentionLimits(long ageMillis, long bytes) {
                 topic.retentionBytes() < 0 ? NO_LIMIT : topic.retentionBytes());
     }
 
+    boolean keepsMoreThan(RetentionLimits other) {
+        return ageMillis > other.ageMillis || bytes > other.bytes;
+    }
+
     long oldestKeptMillis(long nowMillis) {
         return ageMillis == NO_LIMIT ? Long.MIN_VALUE : nowMillis - ageMillis;
     }

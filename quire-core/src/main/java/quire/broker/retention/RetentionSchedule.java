@@ -124,9 +124,7 @@ public final class RetentionSchedule {
     long trimDueMillis(Partition partition) {
         Topic topic = catalog.topicOfPartition(partition.id());
         if (topic == null) {
-            // A replica may get a partition's batches before the metadata that tells of the partition.
-            boolean isGone = Topic.numberOf(partition.id()) < catalog.nextTopicNumber();
-            return isGone ? 0 : clock.nowMillis() + RECHECK_MILLIS;
+            return isGone(partition) ? 0 : clock.nowMillis() + RECHECK_MILLIS;
         }
         SealedPiece earlier = partition.piece().oldestRetained();
         if (partition.piece().sealed() || (earlier == null && partition.isEmpty())) {
@@ -141,6 +139,12 @@ public final class RetentionSchedule {
         long oldest = earlier == null ? partition.oldestMillis() : earlier.oldestMillis();
         long age = limits.ageMillis();
         return age == NO_LIMIT ? NEVER : oldest + age + Math.max(RECHECK_MILLIS / 4, age / 32);
+    }
+
+    /** A replica may get a partition's batches before the metadata that tells of the partition. */
+    boolean isGone(Partition partition) {
+        return catalog.topicOfPartition(partition.id()) == null
+                && Topic.numberOf(partition.id()) < catalog.nextTopicNumber();
     }
 
     /** Each is looked at again soon, in case nothing comes of this time. */

@@ -53,8 +53,7 @@ public final class TrimSearches {
     }
 
     void add(String tenant, TrimQuery query, Asker asker, Search search) {
-        boolean isForRetention = query.maxAgeMillis() != TrimQuery.NO_LIMIT || query.keptBytes() != TrimQuery.NO_LIMIT;
-        var subject = new Subject(query.partitionId(), query.number(), isForRetention);
+        var subject = new Subject(query.partitionId(), query.number(), query.isForRetention());
         if (waiting.put(subject, new Job(asker, search)) == null) {
             turns.add(tenant, subject, 1);
         }

@@ -67,6 +67,9 @@ public final class AdminCommandExecutor {
     }
 
     private boolean mustWait(AdminCommand command) {
+        if (command instanceof AdminCommand.DeleteTopic) {
+            return !topicNames.canRememberMore();
+        }
         return command instanceof AdminCommand.CreateTopic create
                 && (catalog.isBeingDeleted(create.name())
                         || (catalog.wasDeleted(create.name()) && !topicNames.isSafe(create.name())));

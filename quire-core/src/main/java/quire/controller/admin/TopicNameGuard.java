@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import quire.controller.commit.PendingCommit;
 import quire.model.Change;
 import quire.model.ClusterState;
 
@@ -15,6 +16,12 @@ import quire.model.ClusterState;
  */
 public final class TopicNameGuard {
     private static final int MOST_NAMES = 10_000;
+
+    /** Names are forgotten so many at a time. */
+    private static final int SLACK = 1000;
+
+    /** While a leader hasn't heard, the catalog keeps up to this many names. Then deletions wait. */
+    private static final int MOST_UNHEARD_NAMES = 200_000;
 
     private final ClusterState state;
     private final Map<Integer, Long> versionsHeard = new HashMap<>();
@@ -49,9 +56,24 @@ public final class TopicNameGuard {
         }
     }
 
+    /** A name that the catalog has forgotten is given out at once, so it forgets none that a leader may still know. */
+    public void forgetOldNames(PendingCommit pending) {
+        if (state.catalog().deletedNames() > MOST_NAMES + SLACK && allHave(versionNeeded)) {
+            pending.add(new Change.ForgetDeletedNames(MOST_NAMES));
+        }
+    }
+
+    boolean canRememberMore() {
+        return state.catalog().deletedNames() < MOST_UNHEARD_NAMES;
+    }
+
     boolean isSafe(String name) {
+        return allHave(Math.max(versionNeeded, versionsOfDeletions.getOrDefault(name, 0L)));
+    }
+
+    private boolean allHave(long version) {
         // A deletion that is ahead of the state has not been committed, and may never be.
-        long needed = Math.min(state.version(), Math.max(versionNeeded, versionsOfDeletions.getOrDefault(name, 0L)));
+        long needed = Math.min(state.version(), version);
         return state.topology().journals().stream()
                 .allMatch(row -> row.hasLeader() && versionsHeard.getOrDefault(row.leader(), 0L) >= needed);
     }

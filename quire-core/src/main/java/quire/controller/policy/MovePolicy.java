@@ -194,9 +194,13 @@ public final class MovePolicy implements BalancingPolicy {
                 "away from a late node");
     }
 
-    /** The hot journals that can receive, and have the least trouble of those that can. */
+    /**
+     * The hot journals that can receive, and have the least trouble of those that can. One that the next commit is to create
+     * is none of them: a choice is remembered, and that commit may be slow, or fail.
+     */
     private List<JournalRow> hotTargets(Topology topology) {
         List<JournalRow> fit = topology.journals().stream()
+                .limit(state.topology().journals().size())
                 .filter(row -> row.kind() == JournalKind.HOT && mover.canReceive(row, topology))
                 .toList();
         int least = fit.stream().mapToInt(row -> trouble(row, topology)).min().orElse(0);

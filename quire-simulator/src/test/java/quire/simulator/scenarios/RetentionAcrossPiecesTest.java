@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Outcome;
+import quire.model.AdminCommand;
 import quire.model.NodeInfo;
 import quire.model.Quota;
 import quire.model.TenantCommand;
@@ -141,6 +142,26 @@ class RetentionAcrossPiecesTest extends MovedPartitionStory {
         configure(orders, setting, 1_000_000);
         answers.deliver();
         cluster.runFor(ofSeconds(3));
+
+        assertThat(start()).isZero();
+    }
+
+    /** With a message in each, the first piece would go whole; with none after the first, its journal would be asked. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aLeaderThatHasNotHeardOfALongerRetentionTrimsNoEarlierPiece(int laterMessages) {
+        configure(orders, Topic.RETENTION_MS, 4000);
+        orders.fill(10);
+        orders.moveTo(second);
+        orders.fill(laterMessages);
+        Hold late = cluster.network().holdMetadataFor(orders.leader());
+        var keepForEver =
+                new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, "-1"), List.of());
+        cluster.activeController().broker().administer(List.of(keepForEver), 5000);
+
+        cluster.runFor(ofSeconds(8));
+        late.deliver();
+        cluster.healAndSettle();
 
         assertThat(start()).isZero();
     }
