@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
 import quire.system.history.Event;
 import quire.system.history.Event.Commit;
 import quire.system.history.Event.CommittedOffset;
+import quire.system.history.Event.CpuWait;
 import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.Fault;
 import quire.system.history.Event.Finished;
+import quire.system.history.Event.KeepsQuorum;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Mishap;
@@ -20,6 +22,7 @@ import quire.system.history.Event.MoveStruck;
 import quire.system.history.Event.MovesExpected;
 import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
+import quire.system.history.Event.Owned;
 import quire.system.history.Event.PiecesSeen;
 import quire.system.history.Event.Read;
 import quire.system.history.Event.RecordsDeleted;
@@ -128,10 +131,13 @@ public final class Checker {
             case LeaderSeen e -> e.partition();
             case Commit e -> e.partition();
             case CommittedOffset e -> e.partition();
+            case Owned e -> e.partition();
             case MoveAsked e -> e.partition();
             case PiecesSeen e -> e.partition();
             case TopicCreated _,
                     Writer _,
+                    KeepsQuorum _,
+                    CpuWait _,
                     MovesExpected _,
                     MoveStruck _,
                     UnknownTopic _,

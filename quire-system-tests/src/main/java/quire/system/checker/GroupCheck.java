@@ -8,12 +8,17 @@ import java.util.Objects;
 import java.util.Set;
 import quire.system.history.Event.Commit;
 import quire.system.history.Event.CommittedOffset;
+import quire.system.history.Event.Owned;
 
-/** Checks the groups' offsets in one partition. The recorded consumers only ever commit forwards. */
+/** Checks the groups' offsets in one partition, and who owned it. The recorded consumers only ever commit forwards. */
 final class GroupCheck {
+    /** A member that has been expelled learns so only from its next heartbeat, for which it may have to find a coordinator. */
+    private static final long HANDOVER_MICROS = 10_000_000;
+
     private GroupCheck() {}
 
     static void run(Events events, Report report) {
+        checkOwners(events.of(Owned.class), report);
         Map<String, Floor> floors = new HashMap<>();
         Map<String, Set<Long>> attempted = new HashMap<>();
         for (Commit commit : events.of(Commit.class)) {
@@ -35,6 +40,24 @@ final class GroupCheck {
             if (answer.offset() >= 0
                     && !attempted.getOrDefault(answer.group(), Set.of()).contains(answer.offset())) {
                 report.violation(Promise.NOTHING_CHANGED_OR_INVENTED, answer.at(), answer + " was never committed");
+            }
+        }
+    }
+
+    private static void checkOwners(List<Owned> spans, Report report) {
+        for (int i = 0; i < spans.size(); i++) {
+            Owned one = spans.get(i);
+            for (Owned other : spans.subList(0, i)) {
+                long from = Math.max(one.from(), other.from());
+                long shared = Math.min(one.until(), other.until()) - from;
+                if (one.group().equals(other.group()) && shared > HANDOVER_MICROS) {
+                    report.violation(
+                            Promise.ONE_OWNER_PER_PARTITION,
+                            from,
+                            "%s and %s of %s both owned %s for %.1f s"
+                                    .formatted(
+                                            one.member(), other.member(), one.group(), one.partition(), shared / 1e6));
+                }
             }
         }
     }

@@ -1,7 +1,9 @@
 package quire.system.checker;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -42,9 +44,9 @@ final class MessageCheck {
     NavigableMap<Long, Write> run() {
         for (Write write : events.of(Write.class)) {
             sent.put(new Identity(write.writer(), write.sequence()), write);
-            if (write.acknowledged()) {
+            if (write.acknowledged() && write.offset() >= 0) {
                 place(write, write.offset(), write.at(), "its acknowledgement");
-            } else if (!isRetriable(write.error())) {
+            } else if (!write.acknowledged() && !isRetriable(write.error())) {
                 report.violation(Promise.REFUSALS_ARE_RETRIABLE, write.at(), write.toString());
             }
         }
@@ -120,6 +122,45 @@ final class MessageCheck {
                         "offset " + offset + " was gone at the end: " + write);
             }
         });
+        checkThoseWithoutOffsets(start);
+    }
+
+    /**
+     * A producer may learn that a message is stored, but not where. If nobody has read it, it must fit a removed offset
+     * at which nothing else was seen, between the writer's messages before and after it.
+     */
+    private void checkThoseWithoutOffsets(long start) {
+        Map<String, Long> previous = new HashMap<>();
+        Set<Long> taken = new HashSet<>();
+        Map<String, Write> lastUnread = new HashMap<>();
+        List<Write> acknowledged = sent.values().stream()
+                .filter(Write::acknowledged)
+                .sorted(Comparator.comparingLong(Write::sequence))
+                .toList();
+        for (Write write : acknowledged) {
+            long before = previous.getOrDefault(write.writer(), -1L);
+            Long known = offsets.get(write);
+            if (known != null) {
+                Write unread = lastUnread.remove(write.writer());
+                if (unread != null && known < before) {
+                    report.violation(
+                            Promise.NOTHING_LOST, unread.at(), "no offset before " + write + " can hold " + unread);
+                }
+                previous.put(write.writer(), known);
+                continue;
+            }
+            long free = before + 1;
+            while (log.containsKey(free) || taken.contains(free)) {
+                free++;
+            }
+            if (free < start) {
+                taken.add(free);
+                previous.put(write.writer(), free);
+                lastUnread.put(write.writer(), write);
+            } else {
+                report.violation(Promise.NOTHING_LOST, write.at(), "no offset holds " + write);
+            }
+        }
     }
 
     private static boolean isRetriable(String error) {

@@ -35,8 +35,9 @@ final class OffsetCheck {
     }
 
     void run() {
-        List<Write> acknowledged =
-                events.of(Write.class).stream().filter(Write::acknowledged).toList();
+        List<Write> acknowledged = events.of(Write.class).stream()
+                .filter(write -> write.acknowledged() && write.offset() >= 0)
+                .toList();
         end.learn(topic.at(), 0);
         acknowledged.forEach(write -> end.learn(write.at(), write.offset() + 1));
         events.of(Read.class)

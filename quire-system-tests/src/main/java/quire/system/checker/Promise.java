@@ -25,6 +25,7 @@ public enum Promise {
     PIECES_FIT_TOGETHER,
     OLD_PIECES_EXPIRE,
     GROUP_OFFSET_NEVER_FALLS,
+    ONE_OWNER_PER_PARTITION,
     WRITES_RESUME,
     NO_MISHAPS,
     /** Not the broker's promise but the test's: an empty or unfinished history proves nothing. */

@@ -44,10 +44,12 @@ final class Campaign {
         Collections.shuffle(moveAims, new Random(seed));
     }
 
-    void run(List<FaultKind> kinds, List<Aim> aims, int faults) throws IOException {
+    /** @param afterwards kinds that come once each, when all else is done */
+    void run(List<FaultKind> kinds, List<Aim> aims, int faults, List<FaultKind> afterwards) throws IOException {
         try {
             deal(kinds, aims, faults);
             hitAMoveIfNoneWas();
+            deal(afterwards, aims, afterwards.size());
         } catch (AssertionError stuck) {
             history.mishap("in or after " + latest + ": " + stuck.getMessage()
                     + (stuck.getCause() == null ? "" : ": " + stuck.getCause().getMessage()));

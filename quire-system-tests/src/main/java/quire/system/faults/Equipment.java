@@ -6,12 +6,14 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import quire.system.Processes;
+import quire.system.recorder.LibrdkafkaWriter;
 
 /** What some faults need from the machine. */
 enum Equipment {
     NETWORK("root, iproute2 and nftables, for network namespaces"),
     OWN_DISKS("root, loop devices and mkfs.ext4, to give each node a file system"),
-    FLUSH_HOOK("Linux and a C compiler, to hook the nodes' flushes");
+    FLUSH_HOOK("Linux and a C compiler, to hook the nodes' flushes"),
+    LIBRDKAFKA("Python's confluent-kafka, which bin/install-clients installs");
 
     final String requirement;
 
@@ -31,6 +33,9 @@ enum Equipment {
         }
         if (System.getProperty("os.name").equals("Linux") && Processes.isInstalled("cc")) {
             found.add(FLUSH_HOOK);
+        }
+        if (LibrdkafkaWriter.isInstalled()) {
+            found.add(LIBRDKAFKA);
         }
         return found;
     }

@@ -1,6 +1,7 @@
 package quire.system.faults;
 
 import static quire.system.faults.Equipment.FLUSH_HOOK;
+import static quire.system.faults.Equipment.LIBRDKAFKA;
 import static quire.system.faults.Equipment.NETWORK;
 import static quire.system.faults.Equipment.OWN_DISKS;
 
@@ -62,7 +63,14 @@ enum FaultKind {
     CUT_MID_MOVE(Limit.SINGLE, MoveFaults::cut, NETWORK),
     OLD_DISK_MID_MOVE(Limit.SINGLE, MoveFaults::oldDisk),
     POWER_CUT_MID_MOVE(Limit.SINGLE, MoveFaults::powerCut, OWN_DISKS),
-    POWER_CUT_ALL_MID_MOVE(Limit.QUORUM_LOST, MoveFaults::powerCutAll, OWN_DISKS);
+    POWER_CUT_ALL_MID_MOVE(Limit.QUORUM_LOST, MoveFaults::powerCutAll, OWN_DISKS),
+
+    REFUSAL_HEARD_LATE(Limit.SINGLE, LateRefusal::strike, NETWORK, LIBRDKAFKA),
+    MINORITY_SPLIT(Limit.QUORUM_LOST, MinoritySplit::strike, NETWORK),
+    PEER_PORT_CUT(Limit.SINGLE, NetworkFaults::peerPortCut, NETWORK),
+    CONTROLLER_PORT_CUT(Limit.SINGLE, NetworkFaults::controllerPortCut, NETWORK),
+    UNDIALLABLE(Limit.SINGLE, NetworkFaults::undiallable, NETWORK),
+    UNDIALLABLE_NEWCOMER(Limit.SINGLE, Operations::undiallableNewcomer, NETWORK);
 
     /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
     enum Limit {
@@ -85,13 +93,18 @@ enum FaultKind {
         this.needs = Set.of(needs);
     }
 
+    /** Shuffling further kinds in with these would change the faults of every seed that has been recorded. */
+    boolean isInFirstDeck() {
+        return compareTo(POWER_CUT_ALL_MID_MOVE) <= 0;
+    }
+
     boolean strikesAMove() {
         return name().endsWith("_MID_MOVE");
     }
 
     /** Why this kind can't be run, if it can't. */
     Optional<String> obstacle(Set<Equipment> available, int controllers) {
-        if (Set.of(KILL_ALL_ONE_STAYS_DOWN, DECOMMISSION, GONE_FOR_GOOD, REPLACE_CONTROLLER)
+        if (Set.of(KILL_ALL_ONE_STAYS_DOWN, DECOMMISSION, GONE_FOR_GOOD, REPLACE_CONTROLLER, MINORITY_SPLIT)
                         .contains(this)
                 && controllers < 5) {
             return Optional.of(this + " needs five controllers");

@@ -45,7 +45,11 @@ public final class FaultsCommand implements Callable<Integer> {
             description = "Decides the faults, their aims and their lengths; not the threads' timing.")
     long seed = 1;
 
-    @Option(names = "--kinds", split = ",", description = "Kinds of fault to choose from.")
+    @Option(
+            names = "--kinds",
+            split = ",",
+            description =
+                    "Kinds of fault to choose from. Without it, --faults chooses among those up to POWER_CUT_ALL_MID_MOVE.")
     List<FaultKind> kinds = List.of(FaultKind.values());
 
     @Option(names = "--aims", split = ",", description = "Roles to aim at.")
@@ -144,6 +148,12 @@ public final class FaultsCommand implements Callable<Integer> {
         }
         Set<Equipment> needed =
                 possible.stream().flatMap(kind -> kind.needs.stream()).collect(Collectors.toSet());
+        boolean named = spec.commandLine().getParseResult().hasMatchedOption("--kinds");
+        List<FaultKind> deck =
+                possible.stream().filter(kind -> named || kind.isInFirstDeck()).toList();
+        List<FaultKind> afterwards = possible.stream()
+                .filter(kind -> faults == 0 && !deck.contains(kind))
+                .toList();
         TestCluster cluster =
                 TestCluster.ofNodes(nodes).controllers(controllers).javaOptions("-Xmx" + heap);
         settings.forEach(cluster::set);
@@ -151,9 +161,10 @@ public final class FaultsCommand implements Callable<Integer> {
         try (var testbed = new Testbed(cluster, home, needed);
                 var history = new History(file)) {
             testbed.start();
-            try (var recorder = new Recorder(cluster.bootstrap(), workload, history)) {
+            try (var _ = new CpuWatch(cluster, history);
+                    var recorder = new Recorder(cluster.bootstrap(), workload, history)) {
                 new Campaign(testbed, history, recorder, seed)
-                        .run(possible, aims, faults == 0 ? possible.size() : faults);
+                        .run(deck, aims, faults == 0 ? deck.size() : faults, afterwards);
                 recorder.finish();
             }
         } catch (RuntimeException | AssertionError e) {

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quire.system.NodeProcess;
 import quire.system.Processes;
@@ -16,9 +17,14 @@ final class Network {
     static final int PORT = 9092;
     private static final String SUBNET = "10.213.0.";
     private static final String CLIENTS = SUBNET + 254;
+    private static final int REMOTE_CLIENTS = 253;
+
+    /** Longer packets carry data. */
+    private static final int LONGEST_BARE_ACK = 80;
 
     private final Path directory;
     private final Set<Integer> filtered = ConcurrentHashMap.newKeySet();
+    private List<String> remoteClients = List.of();
 
     Network(Path directory) {
         this.directory = directory;
@@ -49,6 +55,36 @@ final class Network {
     /** Loses the connections that one node opens to the other, but not those that the other opens. */
     void dropDialled(NodeProcess from, NodeProcess to) {
         dropAt(to, "ip saddr %s tcp dport %d-%d".formatted(from.host(), PORT + 1, PORT + 2));
+    }
+
+    /** Loses every connection that the other nodes open to this one, as a new machine's firewall might. */
+    void dropDialledByAll(NodeProcess to) {
+        dropAt(to, "tcp dport %d-%d".formatted(PORT + 1, PORT + 2));
+    }
+
+    /** Loses all connections to one of the ports, whether the node opens them or takes them. */
+    void cutPort(NodeProcess node, int portOffset) {
+        dropAt(node, "tcp dport " + (PORT + portOffset));
+        dropAt(node, "tcp sport " + (PORT + portOffset));
+    }
+
+    /** The command prefix for clients with an address of their own, whose links can fail while the others' work. */
+    List<String> remoteClients() {
+        if (remoteClients.isEmpty()) {
+            remoteClients = connect(REMOTE_CLIENTS);
+        }
+        return remoteClients;
+    }
+
+    /** From now on just these nodes' replies don't reach them, though their requests get through. */
+    void holdRepliesToRemoteClients(List<NodeProcess> nodes) {
+        filtered.add(REMOTE_CLIENTS);
+        nft(
+                REMOTE_CLIENTS,
+                "flush chain ip cuts in; add rule ip cuts in ip saddr { %s } meta length > %d drop"
+                        .formatted(
+                                nodes.stream().map(NodeProcess::host).collect(Collectors.joining(", ")),
+                                LONGEST_BARE_ACK));
     }
 
     /** Health checks still pass, so that the test can watch the node. */

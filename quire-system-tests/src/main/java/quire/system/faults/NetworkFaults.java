@@ -1,11 +1,15 @@
 package quire.system.faults;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import quire.system.Await;
 import quire.system.NodeProcess;
 
 /** Cuts. Each lasts beyond the limit, since a cluster may move on at first and then hand a journal back. */
 final class NetworkFaults {
+    /** For cuts whose harm may begin only once the controller has drawn a wrong conclusion. */
+    private static final Duration WELL_BEYOND_THE_LIMIT = Duration.ofSeconds(25);
+
     private NetworkFaults() {}
 
     static void isolate(Strike strike) {
@@ -40,6 +44,19 @@ final class NetworkFaults {
         cut(strike, network -> cutBetween(network, strike.victim, strike.partner));
     }
 
+    static void peerPortCut(Strike strike) {
+        cut(strike, WELL_BEYOND_THE_LIMIT, network -> network.cutPort(strike.victim, 1));
+    }
+
+    static void controllerPortCut(Strike strike) {
+        cut(strike, WELL_BEYOND_THE_LIMIT, network -> network.cutPort(strike.victim, 2));
+    }
+
+    /** It still answers over the connections that it opens itself. */
+    static void undiallable(Strike strike) {
+        cut(strike, WELL_BEYOND_THE_LIMIT, network -> network.dropDialledByAll(strike.victim));
+    }
+
     static void cutFromPeers(Strike strike, NodeProcess node) {
         strike.cluster.nodes().parallelStream()
                 .filter(other -> other != node)
@@ -52,8 +69,12 @@ final class NetworkFaults {
     }
 
     private static void cut(Strike strike, Consumer<Network> how) {
+        cut(strike, Strike.BEYOND_THE_LIMIT, how);
+    }
+
+    private static void cut(Strike strike, Duration length, Consumer<Network> how) {
         how.accept(strike.testbed.network());
-        Await.sleep(Strike.BEYOND_THE_LIMIT);
+        Await.sleep(length);
         strike.testbed.network().heal();
     }
 }

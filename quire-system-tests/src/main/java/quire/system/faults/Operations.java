@@ -15,6 +15,10 @@ import quire.system.TestCluster;
 /** What operators do, by the runbook and the command line, with a crash in the middle where one should be survived. */
 final class Operations {
     private static final int LIMIT_SECONDS = 120;
+
+    /** It takes a quarter of a minute until partitions are moved to a new node. */
+    private static final Duration NEWCOMERS_CUT = Duration.ofSeconds(40);
+
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private Operations() {}
@@ -33,6 +37,21 @@ final class Operations {
         awaitReplicas(strike, newcomer, true);
         newcomer.restart();
         strike.outlast();
+        dismiss(strike, newcomer);
+    }
+
+    /** The newcomer's firewall lets no node in at first, so it must be given nothing to lead until that is mended. */
+    static void undiallableNewcomer(Strike strike) {
+        NodeProcess newcomer = strike.cluster.addNode();
+        strike.testbed.network().dropDialledByAll(newcomer);
+        Await.sleep(NEWCOMERS_CUT);
+        strike.testbed.network().heal();
+        newcomer.awaitReady();
+        awaitReplicas(strike, newcomer, true);
+        dismiss(strike, newcomer);
+    }
+
+    private static void dismiss(Strike strike, NodeProcess newcomer) {
         order(strike.cluster, newcomer, "decommission");
         ProcessFaults.stopCleanly(strike, newcomer);
         await(newcomer + " is forgotten", () -> rowOf(strike, newcomer).isMissingNode());

@@ -12,6 +12,8 @@ import quire.system.TestCluster;
 import quire.system.faults.move.HeldMove;
 import quire.system.history.Event.Fault;
 import quire.system.history.History;
+import quire.system.recorder.Guests;
+import quire.system.recorder.Operator;
 import quire.system.recorder.Recorder;
 
 /** One fault in progress: what a {@link FaultKind.Script} works with. */
@@ -79,6 +81,14 @@ final class Strike {
 
     List<TopicPartition> hotPartitions() {
         return recorder.hotPartitions();
+    }
+
+    Guests guests() {
+        return recorder.guests();
+    }
+
+    Operator operator() {
+        return recorder.operator();
     }
 
     void sleepBetween(int leastMillis, int mostMillis) {

@@ -20,10 +20,13 @@ public sealed interface Event {
      */
     record Writer(String name, boolean steady) implements Event {}
 
+    /** No fault takes a quorum from this writer's partitions, whatever it does to others. */
+    record KeepsQuorum(String writer) implements Event {}
+
     /**
      * A message and its fate.
      *
-     * @param offset where it was acknowledged, or -1
+     * @param offset where it was acknowledged; -1 if it wasn't, or the producer wasn't told where
      * @param error the Kafka error's name, or empty if it was acknowledged
      */
     record Write(
@@ -83,6 +86,9 @@ public sealed interface Event {
     record CommittedOffset(long askedAt, long at, String source, String group, String partition, long offset)
             implements Event {}
 
+    /** A member of a group took a partition to be its own. */
+    record Owned(long from, long until, String group, String member, String partition) implements Event {}
+
     /** The recorder keeps partitions moving, so a history in which none does is incomplete. */
     record MovesExpected(long at) implements Event {}
 
@@ -110,6 +116,13 @@ public sealed interface Event {
 
     /** A fault. Lines like this may be appended to a history for faults that were injected from outside. */
     record Fault(long from, long until, String kind, String target, boolean quorumLost) implements Event {}
+
+    /**
+     * How long the threads of all nodes ran, and waited for a CPU, in microseconds.
+     *
+     * @param longest the wait of the thread that waited most
+     */
+    record CpuWait(long from, long until, long ran, long waited, long longest) implements Event {}
 
     /** Something that should not happen at all, such as a node's crash or a client's fatal error. */
     record Mishap(long at, String what) implements Event {}

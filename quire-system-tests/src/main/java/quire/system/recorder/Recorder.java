@@ -94,6 +94,10 @@ public final class Recorder implements AutoCloseable {
         return operator;
     }
 
+    public Guests guests() {
+        return new Guests(session, topics);
+    }
+
     /** Whether every steady writer has, on each of its partitions, had a write acknowledged that it sent since. */
     public boolean hasWrittenSince(long time) {
         return steadyWriters.stream().allMatch(writer -> writer.test(time));
@@ -107,6 +111,7 @@ public final class Recorder implements AutoCloseable {
         checkThatProbesWereAnswered();
         chunks(topics.all()).parallelStream().forEach(this::readFinally);
         chunks(reborn.unread()).forEach(this::readFinally);
+        chunks(topics.ofGuests).forEach(this::readFinally);
         session.history.add(new Finished(session.now()));
     }
 
@@ -164,6 +169,20 @@ public final class Recorder implements AutoCloseable {
             }
         });
         session.spawn("sweeper", this::sweep);
+        if (workload.librdkafka) {
+            startLibrdkafkaWriter(andMoving(topics.steadyAndHot()));
+        }
+    }
+
+    private void startLibrdkafkaWriter(List<TopicPartition> partitions) {
+        var writer = new LibrdkafkaWriter(
+                session, new Writer("librdkafka", true), List.of(), LibrdkafkaWriter.PUBLISHED_TIMEOUTS);
+        steadyWriters.add(since -> writer.hasWrittenSince(since, partitions));
+        session.spawn("librdkafka", () -> {
+            try (writer) {
+                session.every(STEADY_PERIOD, () -> partitions.forEach(writer::send));
+            }
+        });
     }
 
     private void startSteadyWriter(

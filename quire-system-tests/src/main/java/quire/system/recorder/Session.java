@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
@@ -20,6 +21,7 @@ final class Session {
     private final Map<TopicPartition, Long> acknowledgedEnds = new ConcurrentHashMap<>();
     private final Map<String, String> lives = new ConcurrentHashMap<>();
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final AtomicInteger names = new AtomicInteger();
     private volatile boolean running = true;
 
     Session(String bootstrap, History history) {
@@ -36,14 +38,20 @@ final class Session {
     }
 
     /** Runs a client on its own thread. A client that dies is a mishap. */
-    void spawn(String name, Runnable client) {
-        threads.add(Thread.ofPlatform().name(name).daemon().start(() -> {
+    Thread spawn(String name, Runnable client) {
+        Thread thread = Thread.ofPlatform().name(name).daemon().start(() -> {
             try {
                 client.run();
             } catch (RuntimeException e) {
                 history.mishap(name + " died of " + e + (e.getCause() == null ? "" : " from " + e.getCause()));
             }
-        }));
+        });
+        threads.add(thread);
+        return thread;
+    }
+
+    String uniqueName(String kind) {
+        return kind + "-" + names.incrementAndGet();
     }
 
     /** Repeats a step until the recording stops. */

@@ -36,6 +36,7 @@ final class Topics {
     final List<TopicPartition> hot;
     final MovingTopics moving;
     final List<TopicPartition> late = new CopyOnWriteArrayList<>();
+    final List<TopicPartition> ofGuests = new CopyOnWriteArrayList<>();
     private int lateAttempts;
 
     Topics(Session session, Admin admin, Workload workload) {
@@ -94,6 +95,27 @@ final class Topics {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    List<TopicPartition> createForGuests(String tenantPrefix, int size) {
+        List<TopicPartition> partitions = create(tenantPrefix, 1, size, quietRetentionMillis);
+        ofGuests.addAll(partitions);
+        return partitions;
+    }
+
+    /** Creates and deletes, unrecorded, the first topic with this prefix. */
+    void useUp(String tenantPrefix) {
+        String name = tenantPrefix + "0." + run;
+        admin.createTopics(List.of(topic(name, 1, quietRetentionMillis)))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
+        admin.deleteTopics(List.of(name))
+                .all()
+                .toCompletionStage()
+                .toCompletableFuture()
+                .join();
     }
 
     static NewTopic topic(String name, int partitions, long retentionMillis) {

@@ -29,6 +29,9 @@ public final class Workload {
                     + " partitions every minute.")
     boolean thorough;
 
+    @Option(names = "--librdkafka", description = "Adds an idempotent librdkafka producer, whose stalls are timed too.")
+    boolean librdkafka;
+
     @Option(names = "--no-groups", description = "Runs no consumer groups.")
     boolean noGroups;
 

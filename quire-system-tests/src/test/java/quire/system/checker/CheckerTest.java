@@ -14,14 +14,17 @@ import org.junit.jupiter.api.io.TempDir;
 import quire.system.history.Event;
 import quire.system.history.Event.Commit;
 import quire.system.history.Event.CommittedOffset;
+import quire.system.history.Event.CpuWait;
 import quire.system.history.Event.Fault;
 import quire.system.history.Event.Finished;
+import quire.system.history.Event.KeepsQuorum;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
 import quire.system.history.Event.Message;
 import quire.system.history.Event.Mishap;
 import quire.system.history.Event.OffsetForTime;
 import quire.system.history.Event.OutOfRange;
+import quire.system.history.Event.Owned;
 import quire.system.history.Event.Read;
 import quire.system.history.Event.RecordsDeleted;
 import quire.system.history.Event.StartOffset;
@@ -287,6 +290,58 @@ class CheckerTest {
     void deletedRecordsComeBack() {
         add(new RecordsDeleted(at(20), at(21), ORDERS, 1, true), new StartOffset(at(22), at(23), "probe", ORDERS, 0));
         assertBroken(START_OFFSET_NEVER_FALLS);
+    }
+
+    @Test
+    void aMessageAcknowledgedWithoutAnOffsetMustBeStored() {
+        add(acknowledged("bob", 0, 14, 15, -1));
+        assertBroken(NOTHING_LOST);
+        finalLogGains(message(2, "bob", 0));
+        assertBroken();
+    }
+
+    @Test
+    void orHaveBeenAtARemovedOffsetThatHeldNothingElse() {
+        add(acknowledged("bob", 0, 14, 15, -1), acknowledged("bob", 1, 16, 17, 3));
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 3, true), new StartOffset(at(22), at(23), "probe", ORDERS, 3));
+        finalLog = List.of(message(3, "bob", 1));
+        assertBroken();
+        add(acknowledged("cat", 0, 14, 15, 2));
+        assertBroken(NOTHING_LOST);
+    }
+
+    @Test
+    void butNotAtOneBehindItsSuccessor() {
+        add(acknowledged("bob", 0, 14, 15, -1), acknowledged("bob", 1, 16, 17, 2), acknowledged("cat", 0, 18, 19, 4));
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 4, true), new StartOffset(at(22), at(23), "probe", ORDERS, 4));
+        finalLog = List.of(message(4, "cat", 0));
+        assertBroken(NOTHING_LOST);
+    }
+
+    @Test
+    void twoMembersOfOneGroupOwnAPartition() {
+        add(new Owned(at(20), at(90), "billing", "old", ORDERS), new Owned(at(20), at(90), "audit", "other", ORDERS));
+        add(new Owned(at(85), at(99), "billing", "next", ORDERS));
+        assertBroken();
+        add(new Owned(at(40), at(60), "billing", "rival", ORDERS));
+        assertBroken(ONE_OWNER_PER_PARTITION);
+    }
+
+    @Test
+    void anotherJournalsLostQuorumExcusesNoStall() {
+        add(new Fault(at(20), at(50), "MINORITY_SPLIT", "1", true), acknowledged("ann", 2, 21, 51, 2));
+        finalLogGains(message(2, "ann", 2));
+        assertBroken();
+        add(new KeepsQuorum("ann"));
+        assertBroken(WRITES_RESUME);
+    }
+
+    @Test
+    void aStallOnAStarvedMachineIsExplainedButNotExcused() {
+        add(acknowledged("ann", 2, 20, 40, 2), new CpuWait(at(20), at(40), at(3), at(50), at(15)));
+        finalLogGains(message(2, "ann", 2));
+        assertBroken(WRITES_RESUME);
+        assertThat(Checker.check(whole()).toString()).contains("waited 20.0 s on " + ORDERS + "; CPU wait 75%");
     }
 
     @Test

@@ -59,9 +59,13 @@ class FaultTest {
         }
     }
 
+    /** These run only in {@code bin/faults}. */
+    private static final List<FaultKind> BY_HAND = List.of(
+            REFUSAL_HEARD_LATE, MINORITY_SPLIT, PEER_PORT_CUT, CONTROLLER_PORT_CUT, UNDIALLABLE, UNDIALLABLE_NEWCOMER);
+
     @Test
     void everyKindOfFaultIsInSomeCase() {
-        assertThat(Stream.of(Case.values()).flatMap(each -> each.kinds.stream()))
+        assertThat(Stream.concat(Stream.of(Case.values()).flatMap(each -> each.kinds.stream()), BY_HAND.stream()))
                 .containsExactlyInAnyOrder(FaultKind.values());
     }
 
