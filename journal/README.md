@@ -159,3 +159,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-deleted-name-that-was-forgotten](a-deleted-name-that-was-forgotten.md): a name is forgotten only once every leader has heard of its deletion
 - [default-clients-and-a-frozen-leader](default-clients-and-a-frozen-leader.md): still open, since only the client can end its wait
 - [faults-that-were-missing](faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
+- [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
+- [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)

@@ -29,4 +29,4 @@ end's 708 samples. The largest of our own costs was hash look-ups, with 48.
 **A hole found by reading the engine.** A node that hears no controller isn't told that it has been deposed, and an idle
 journal sends nothing that would tell it. Its consumers would get empty replies until their own refresh, five minutes
 later. Confirming before every empty reply would cost idle clusters replication traffic, so only an adrift node does it,
-once a second and beside the poll rather than in its way (`LeadershipAudit`).
+once a second and beside the poll rather than in its way (`LeadershipAudit`). [The engine does that now](deposed-leader-keeps-clients.md).

@@ -23,9 +23,19 @@ public interface Broker {
     /** The node that last acted as the controller, or {@link JournalRow#NOBODY}. */
     int controllerId();
 
-    /** Null unless this node leads the journal and has committed the start of its epoch. */
+    /**
+     * Null unless this node leads the journal and has committed the start of its epoch. Null too while neither a
+     * controller nor the journal's followers confirm that it still does.
+     */
     @Nullable
     LedJournal led(int journal);
+
+    /** Whether {@link #cluster} names this node as the journal's leader, but is probably wrong and won't be put right. */
+    default boolean hasStoodDown(int journal) {
+        return servingState() == ServingState.ADRIFT
+                && cluster().topology().journal(journal).leader() == nodeId()
+                && led(journal) == null;
+    }
 
     /**
      * The nodes that {@link #cluster} shows as running, but whose connections have just broken. Each future completes,

@@ -6,8 +6,8 @@ public enum ServingState {
     STARTING,
     SERVING,
     /**
-     * It hears other nodes but no controller. Its healthy journals go on, but its metadata may be stale, so a client
-     * that asks for it should be nudged to ask another node next time.
+     * It hears other nodes but no controller, or can't get what the controller has. It goes on with the journals whose
+     * followers confirm it. Its metadata may be stale, so a client that asks for it should be nudged to ask another node.
      */
     ADRIFT,
     /** It hears nobody. Clients are turned away, so that they try another node instead of waiting. */

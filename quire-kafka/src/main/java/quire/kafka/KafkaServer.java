@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import quire.kafka.net.Nudge;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,7 @@ public final class KafkaServer implements AutoCloseable {
         handlers.addAll(new ConfigAdmin(directory, config).handlers());
         handlers.addAll(new LogAdmin(directory).handlers());
         List<Route> routes = Policy.guard(
-                List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)), handlers);
+                List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)), handlers).stream().map(route -> Nudge.addTo(route, broker)).toList();
         port.open(
                 tls == null
                         ? trusting(new Routes(routes), accounts)

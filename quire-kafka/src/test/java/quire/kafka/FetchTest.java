@@ -263,9 +263,11 @@ class FetchTest {
         producer.send(fetch(topic, 0).setMaxWaitMs(100));
         assertThat(firstError(producer.receive(FetchResponseData.class))).isEqualTo(Errors.NONE);
 
-        node.broker.confirmed = CompletableFuture.completedFuture(false);
         consumer.send(fetch(topic, 0));
+        awaitParked();
+        node.broker.depose(0);
         assertThat(firstError(reply())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(consumer.isClosedByServer()).isTrue();
     }
 
     @Test

@@ -136,6 +136,7 @@ public final class Engine implements Broker {
                 history,
                 delays,
                 telemetry,
+                () -> servingState() == ServingState.ADRIFT || servingState() == ServingState.ISOLATED,
                 led,
                 listeners);
         var assembler = new JournalAssembler(
@@ -305,6 +306,9 @@ public final class Engine implements Broker {
 
     private void reviewServingState() {
         ServingState now = feed.isRegistered() ? contact.servingState() : ServingState.STARTING;
+        if (now == ServingState.SERVING && feed.isStalled()) {
+            now = ServingState.ADRIFT;
+        }
         if (status.enter(now)) {
             listeners.servingStateChanged(now);
             if (now == ServingState.SERVING) {

@@ -1,5 +1,7 @@
 package quire.broker.engine;
 
+import quire.broker.journal.LeadershipCheck;
+import java.util.function.BooleanSupplier;
 import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.admission.WritePathFactory;
@@ -36,6 +38,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
     private final HistoryReader history;
     private final FollowerDelays followerDelays;
     private final Telemetry telemetry;
+    private final BooleanSupplier isOutOfTouch;
     private final LedJournals led;
     private final Broker.Listener listeners;
 
@@ -49,6 +52,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
             HistoryReader history,
             FollowerDelays followerDelays,
             Telemetry telemetry,
+            BooleanSupplier isOutOfTouch,
             LedJournals led,
             Broker.Listener listeners) {
         this.surroundings = surroundings;
@@ -60,6 +64,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         this.history = history;
         this.followerDelays = followerDelays;
         this.telemetry = telemetry;
+        this.isOutOfTouch = isOutOfTouch;
         this.led = led;
         this.listeners = listeners;
     }
@@ -88,6 +93,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 probe,
                 meter,
                 takeover,
+                new LeadershipCheck(leader, isOutOfTouch),
                 led,
                 listeners);
     }

@@ -31,9 +31,11 @@ public final class LeaderRole {
     private final FollowerLatencyProbe probe;
     private final JournalLoadMeter meter;
     private final TakeoverTimer takeover;
+    private final LeadershipCheck check;
     private final LedJournals led;
     private final Broker.Listener listeners;
     private final ByteRateMeter committed = new ByteRateMeter();
+    private boolean published;
 
     public LeaderRole(
             LocalJournal journal,
@@ -44,6 +46,7 @@ public final class LeaderRole {
             FollowerLatencyProbe probe,
             JournalLoadMeter meter,
             TakeoverTimer takeover,
+            LeadershipCheck check,
             LedJournals led,
             Broker.Listener listeners) {
         this.journal = journal;
@@ -54,6 +57,7 @@ public final class LeaderRole {
         this.probe = probe;
         this.meter = meter;
         this.takeover = takeover;
+        this.check = check;
         this.led = led;
         this.listeners = listeners;
     }
@@ -64,6 +68,11 @@ public final class LeaderRole {
 
     public JournalLeader leader() {
         return log.leader();
+    }
+
+    /** Whether it may have been deposed unawares. It then serves nobody, but stays ready to go on in the same epoch. */
+    boolean hasStoodDown() {
+        return check.hasFailed();
     }
 
     public void submit(ProducedBatch write) {
@@ -96,8 +105,8 @@ public final class LeaderRole {
     public boolean settle() {
         if (log.startServing()) {
             takeover.onServing();
-            led.publish(journal.id(), view);
         }
+        publish(log.isServing() && !hasStoodDown());
         log.noteProgress();
         writes.answerCommitted();
         if (log.isOpen()) {
@@ -115,6 +124,7 @@ public final class LeaderRole {
     public void tick() {
         log.tick(writes.hasWaiting());
         probe.tick();
+        check.tick();
         if (log.isStuck()) {
             refuseAll(Outcome.TIMED_OUT, Outcome.UNAVAILABLE);
         }
@@ -139,9 +149,14 @@ public final class LeaderRole {
         // Writers first: telling the consumers of hundreds of partitions keeps the front end busy for a while.
         refuseAll(Outcome.NOT_LEADER, Outcome.NOT_LEADER);
         deletions.end();
-        if (log.isServing()) {
-            log.stopServing();
-            led.publish(journal.id(), null);
+        log.stopServing();
+        publish(false);
+    }
+
+    private void publish(boolean serves) {
+        if (published != serves) {
+            published = serves;
+            led.publish(journal.id(), serves ? view : null);
         }
     }
 

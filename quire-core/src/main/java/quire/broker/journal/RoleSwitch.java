@@ -126,7 +126,7 @@ public final class RoleSwitch {
     }
 
     public void submit(ProducedBatch write) {
-        if (leading != null) {
+        if (leading != null && !leading.hasStoodDown()) {
             leading.submit(write);
             settleSoon.run();
         } else if (!handover.hold(write)) {

@@ -26,6 +26,7 @@ import quire.storage.Store;
 public final class MetadataFeed {
     private static final int HELLO_TICKS = 2;
     private static final int PULL_PATIENCE_TICKS = Ticks.PER_SECOND;
+    private static final int STALLED_TICKS = Ticks.ofMillis(3000);
 
     private final EngineConfig config;
     private final ClusterState cluster;
@@ -45,6 +46,8 @@ public final class MetadataFeed {
     private long pullAgainTick;
     private int pulledFrom;
     private long offeredVersion;
+    private long controllersVersion;
+    private long lastProgressTick;
 
     public MetadataFeed(
             EngineConfig config,
@@ -74,8 +77,16 @@ public final class MetadataFeed {
         return cluster.topology().isRegistered(config.self());
     }
 
+    /** Whether the controller's pings show newer metadata, none of which has come for seconds. */
+    public boolean isStalled() {
+        return tick - lastProgressTick > STALLED_TICKS;
+    }
+
     public void tick() {
         cache.tick();
+        if (cluster.version() >= controllersVersion) {
+            lastProgressTick = tick;
+        }
         if (tick++ % HELLO_TICKS != 0 || (isRegistered() && messenger.hearsController() && !isPullOverdue())) {
             return;
         }
@@ -99,6 +110,7 @@ public final class MetadataFeed {
         if (!onOffer(controller, clusterId, theirs.version())) {
             return false;
         }
+        controllersVersion = theirs.version();
         if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
             messenger.send(controller, hello());
         }
@@ -193,6 +205,7 @@ public final class MetadataFeed {
     }
 
     private void advanced() {
+        lastProgressTick = tick;
         if (store.clusterId() == 0) {
             store.joinCluster(cluster.clusterId());
         }

@@ -99,7 +99,7 @@ public final class FindCoordinatorApi {
         Topology topology = broker.cluster().topology();
         int journal = shards.birthJournal(Shards.shardOf(key, shards));
         NodeInfo leader = topology.node(topology.journal(journal).leader());
-        if (leader == null || !leader.isRunning()) {
+        if (leader == null || !leader.isRunning() || broker.hasStoodDown(journal)) {
             return refuse(Errors.COORDINATOR_NOT_AVAILABLE, "The group's journal, " + journal + ", has no leader.");
         }
         return new FindCoordinatorResponseData.Coordinator()

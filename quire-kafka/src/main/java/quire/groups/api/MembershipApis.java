@@ -89,14 +89,13 @@ public final class MembershipApis {
                         response.setErrorCode(unlessLoading(response.errorCode(), Errors.REBALANCE_IN_PROGRESS)));
     }
 
-    /** A stale "carry on" is harmless: the member's commits fail, and the node soon learns that it is deposed. */
+    /** Even "carry on" is confirmed, since another coordinator may have given the member's partitions away. */
     private CompletableFuture<HeartbeatResponseData> heartbeat(RequestContext context, HeartbeatRequestData request) {
         return coordinator
                 .ask(
                         context.caller(),
                         request.groupId(),
-                        turn -> turn.library().heartbeat(caller(context), request),
-                        response -> response.errorCode() == Errors.NONE.code())
+                        turn -> turn.library().heartbeat(caller(context), request))
                 .exceptionally(failure -> new HeartbeatResponseData()
                         .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
     }
@@ -133,8 +132,7 @@ public final class MembershipApis {
                             RequestLimits.check(request);
                             turn.admission().heartbeat(turn.caller(), request);
                             return turn.library().consumerGroupHeartbeat(caller(context), request);
-                        },
-                        response -> response.errorCode() == Errors.NONE.code() && response.assignment() == null)
+                        })
                 .exceptionally(failure -> {
                     ApiError error = ApiError.fromThrowable(failure);
                     return new ConsumerGroupHeartbeatResponseData()

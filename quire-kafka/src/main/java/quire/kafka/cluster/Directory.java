@@ -1,5 +1,6 @@
 package quire.kafka.cluster;
 
+import quire.broker.ServingState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -143,11 +144,16 @@ public final class Directory {
         Routing routing = broker.cluster().routing();
         Route route = routing.routes().of(topic, partition.index());
         JournalRow row = routing.topology().journal(route.journal());
-        return row.leader() == broker.nodeId() || clientEpoch > route.clientEpoch(row.epoch()) ? route : null;
+        return isElectedTo(row.id()) || clientEpoch > route.clientEpoch(row.epoch()) ? route : null;
     }
 
     private boolean isElectedTo(int journal) {
-        return topology().journal(journal).leader() == broker.nodeId();
+        return topology().journal(journal).leader() == broker.nodeId() && !broker.hasStoodDown(journal);
+    }
+
+    /** The connection is then closed after the refusal, or its client would ask this node, which can't know, who leads. */
+    public boolean hasStoodDownFrom(PartitionRef partition) {
+        return broker.servingState() == ServingState.ADRIFT && journalOf(partition).anyMatch(broker::hasStoodDown);
     }
 
     /** The leader to name in a refusal with this error, so that the client needn't ask (KIP-951). */

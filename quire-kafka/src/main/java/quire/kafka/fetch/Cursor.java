@@ -36,8 +36,6 @@ final class Cursor {
     boolean queued;
     /** No longer in its session, though it may still be in the queue. */
     boolean forgotten;
-    /** Set by a {@link LeadershipAudit}, until the client has been told. */
-    boolean leaderInDoubt;
     /** The number of the piece from which it was last served. */
     int piece;
 

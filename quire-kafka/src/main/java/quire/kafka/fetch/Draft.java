@@ -46,6 +46,12 @@ final class Draft {
         return refusesAny;
     }
 
+    /** See {@link Directory#hasStoodDownFrom}. */
+    boolean mustSendClientAway() {
+        return refusesAny
+                && portions.stream().anyMatch(portion -> session.directory.hasStoodDownFrom(portion.cursor.partition));
+    }
+
     boolean hasDoubts() {
         return !doubtful.isEmpty();
     }
@@ -72,11 +78,6 @@ final class Draft {
 
     private void examine(Cursor cursor) {
         if (cursor.portion != null && cursor.portion.isRefused()) {
-            return;
-        }
-        if (cursor.leaderInDoubt) {
-            cursor.leaderInDoubt = false;
-            fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
             return;
         }
         switch (session.directory.locate(cursor.partition, cursor.leaderEpoch)) {

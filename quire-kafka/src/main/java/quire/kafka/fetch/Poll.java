@@ -238,8 +238,12 @@ final class Poll implements Runnable {
 
     private void answer() {
         var response = draft().finish(exchange, sessionId);
+        boolean sendsAway = draft().mustSendClientAway();
         end();
         exchange.reply(response);
+        if (sendsAway) {
+            exchange.dismissClient();
+        }
     }
 
     private void end() {

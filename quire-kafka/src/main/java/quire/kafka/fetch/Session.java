@@ -34,7 +34,6 @@ final class Session implements Endpoint {
     final Watches watches;
     final EmptyReply emptyReply;
     private final CursorAllowance allowance;
-    private final LeadershipAudit audit = new LeadershipAudit();
     private Map<PartitionRef, Cursor> cursors = new HashMap<>(2);
     /** The cursors that may have something to report, longest waiting first. */
     private Queue<Cursor> queue = new ArrayDeque<>(2);
@@ -95,7 +94,6 @@ final class Session implements Endpoint {
             expectsNewPartition = false;
             hurry();
         }
-        audit.runIfDue(directory.broker(), cursors.values(), exchange.loop());
     }
 
     private static int checkAndCountPartitions(FetchRequestData request) {

@@ -218,20 +218,20 @@ final class ProduceCall {
     }
 
     private void answer() {
-        boolean misdirected = false;
+        boolean sendsAway = false;
         for (Write write : writes) {
             if (write.failed()) {
                 write.explainFailure(response, exchange.version(), directory);
-                misdirected |= write.wasMisdirected();
+                // A close is the only way to make a producer that reads no replies look for the leader again.
+                sendsAway |= write.wasMisdirected() && (!wantsReply || directory.hasStoodDownFrom(write.partition));
             }
         }
         if (wantsReply) {
             exchange.reply(response);
-            return;
+        } else {
+            exchange.finishWithoutReply();
         }
-        exchange.finishWithoutReply();
-        if (misdirected) {
-            // The only way to make a producer that reads no replies look for the leader again.
+        if (sendsAway) {
             exchange.dismissClient();
         }
     }

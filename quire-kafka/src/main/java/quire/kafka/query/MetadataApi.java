@@ -1,5 +1,6 @@
 package quire.kafka.query;
 
+import quire.kafka.net.Nudge;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -29,13 +30,9 @@ import quire.model.Topic;
 public final class MetadataApi implements Endpoint {
     private static final int MAX_FRAME_BYTES = 4 << 20;
     private static final int PARTITIONS_ON_LOOP = 1000;
-    private static final int ASKS_BEFORE_NUDGE = 3;
-    private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Directory directory;
     private final TopicAdmin admin;
-    private int asksWhileAdrift;
-    private long lastAskNanos;
 
     private MetadataApi(Directory directory, TopicAdmin admin) {
         this.directory = directory;
@@ -55,25 +52,6 @@ public final class MetadataApi implements Endpoint {
                     || (exchange.version() == 0 && request.topics().isEmpty());
             return all ? describeAll(exchange) : describe(exchange, request);
         });
-        if (keepsAskingWhileAdrift()) {
-            exchange.dismissClient();
-        }
-    }
-
-    /**
-     * Stock clients ask whichever node they are connected to, so only a close sends them to a better informed one. But
-     * a close also makes them ask again, and when the controller is down every node is adrift. So we close only on a
-     * client whose repeated questions show that our answers aren't working.
-     */
-    private boolean keepsAskingWhileAdrift() {
-        if (directory.broker().servingState() != ServingState.ADRIFT) {
-            asksWhileAdrift = 0;
-            return false;
-        }
-        long now = System.nanoTime();
-        asksWhileAdrift = now - lastAskNanos < REPEAT_NANOS ? asksWhileAdrift + 1 : 1;
-        lastAskNanos = now;
-        return asksWhileAdrift >= ASKS_BEFORE_NUDGE;
     }
 
     private CompletableFuture<MetadataResponseData> describeAll(Exchange exchange) {

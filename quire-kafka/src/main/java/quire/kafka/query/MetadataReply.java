@@ -1,5 +1,6 @@
 package quire.kafka.query;
 
+import quire.broker.Broker;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.AbstractList;
@@ -30,6 +31,7 @@ import quire.model.Topology;
 final class MetadataReply {
     private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
+    private final Broker broker;
     private final Catalog catalog;
     private final Topology topology;
     private final Routes routes;
@@ -40,6 +42,7 @@ final class MetadataReply {
     /** The topics must have been read from the catalog already, so that the topology has all their journals. */
     MetadataReply(Directory directory) {
         Routing routing = directory.broker().cluster().routing();
+        broker = directory.broker();
         catalog = directory.catalog();
         topology = routing.topology();
         routes = routing.routes();
@@ -81,7 +84,7 @@ final class MetadataReply {
 
     private MetadataResponsePartition describe(int journal) {
         JournalRow row = topology.journal(journal);
-        boolean led = isRunning(row.leader());
+        boolean led = isRunning(row.leader()) && !broker.hasStoodDown(journal);
         List<Integer> offline =
                 row.replicas().stream().filter(node -> !isRunning(node)).toList();
         return new MetadataResponsePartition()

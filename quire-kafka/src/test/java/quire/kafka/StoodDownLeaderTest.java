@@ -1,0 +1,68 @@
+package quire.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.kafka.Requests.batch;
+import static quire.kafka.Requests.fetch;
+import static quire.kafka.Requests.firstError;
+import static quire.kafka.Requests.write;
+
+import java.util.List;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quire.broker.ServingState;
+import quire.model.JournalRow;
+import quire.model.Topic;
+
+/** What clients get from a node whose metadata still gives it a journal that it can't confirm. */
+class StoodDownLeaderTest {
+    private static final String ORDERS = "acme.orders";
+
+    private final TestServer node = new TestServer();
+    private final Topic topic = node.broker.createTopic(ORDERS, 2);
+    private final RawClient client = new RawClient(node.port);
+
+    @BeforeEach
+    void standDown() {
+        client.ping();
+        node.broker.setStanding(ServingState.ADRIFT);
+        node.broker.depose(0);
+    }
+
+    @AfterEach
+    void close() {
+        client.close();
+        node.close();
+    }
+
+    @Test
+    void aProducerIsMadeToAskAnotherNodeForTheLeader() {
+        assertThat(write(client, ORDERS, 1, batch("confirmed"))).isEqualTo(Errors.NONE);
+        assertThat(write(client, ORDERS, 0, batch("in doubt"))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void aConsumerIsNotParkedForItsLongPoll() {
+        var reply = client.call(fetch(topic, 0).setMaxWaitMs(300_000), FetchResponseData.class);
+
+        assertThat(firstError(reply)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void theNodeDoesNotNameItselfAsTheLeader() {
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(ORDERS)));
+
+        assertThat(client.call(request, MetadataResponseData.class).topics().find(ORDERS).partitions())
+                .extracting(MetadataResponsePartition::leaderId)
+                .containsExactly(JournalRow.NOBODY, InMemoryBroker.NODE);
+    }
+}
