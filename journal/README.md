@@ -161,3 +161,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [faults-that-were-missing](faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
 - [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
 - [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)
+- [A listing of groups left groups out](listing-leaves-groups-out.md)

@@ -54,3 +54,5 @@ second is the price of prompt listings.
 about 200 ms apart. It can miss those of a node that fails without the others noticing at once, as in a power cut or in the
 instant between two answers, if that node is restarted while the client still waits for it. The same goes for a second node
 that freezes while it stands in for the first. After a freeze of 6 s, listings still wait about 6 s more.
+
+Those cases proved common, so [nodes now fetch shards from each other](listing-leaves-groups-out.md).

@@ -1,5 +1,7 @@
 package quire.broker;
 
+import java.util.function.Function;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -62,6 +64,17 @@ public interface Broker {
 
     /** An id that no other producer has had, or empty if no controller answered in time. */
     CompletableFuture<OptionalLong> newProducerId();
+
+    /**
+     * Puts a question to another node's front end, whose metadata is no older than this node's when it answers. Empty,
+     * within a few seconds, if it gives no answer. The caller bounds how many are outstanding.
+     */
+    default CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
+        return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Sets what answers {@link #askFrontEnd} here. It is called on the engine thread, and declines by failing its result. */
+    default void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {}
 
     /** The listener hears only of what happens from now on. */
     void listen(Listener listener);

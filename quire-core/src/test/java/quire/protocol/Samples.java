@@ -87,6 +87,7 @@ final class Samples {
             return Stream.<Class<?>>of(
                             ReplicationMessage.class,
                             CopyMessage.class,
+                            FrontEndMessage.class,
                             HistoryMessage.class,
                             LinkMessage.class,
                             MoveMessage.class,

@@ -1,5 +1,7 @@
 package quire.groups;
 
+import quire.groups.api.ShardListings;
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -25,7 +27,7 @@ public final class Groups implements AutoCloseable {
     private final Coordinator coordinator;
     private final List<ApiHandler> handlers;
 
-    private Groups(Broker broker, Duration expiryCheckInterval, long memoryBytes) {
+    private Groups(Broker broker, Duration expiryCheckInterval, long memoryBytes, LongSupplier nanoClock) {
         memory = new GroupMemory(broker.cluster().catalog().tenants(), memoryBytes);
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
         handlers = Stream.of(
@@ -37,7 +39,7 @@ public final class Groups implements AutoCloseable {
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
-                                        CompleteListing.watch(broker, System::nanoTime),
+                                        CompleteListing.watch(broker, ShardListings.serve(broker, coordinator), nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)
@@ -49,7 +51,11 @@ public final class Groups implements AutoCloseable {
     }
 
     static Groups start(Broker broker, Duration expiryCheckInterval, long memoryBytes) {
-        Groups groups = new Groups(broker, expiryCheckInterval, memoryBytes);
+        return start(broker, expiryCheckInterval, memoryBytes, System::nanoTime);
+    }
+
+    static Groups start(Broker broker, Duration expiryCheckInterval, long memoryBytes, LongSupplier nanoClock) {
+        Groups groups = new Groups(broker, expiryCheckInterval, memoryBytes, nanoClock);
         groups.coordinator.start();
         return groups;
     }

@@ -14,6 +14,7 @@ import quire.kafka.quota.ConnectionAllowance;
  *     It is the event loop for a small request, and {@code background} for a large one.
  * @param background for work that would hold up an event loop
  * @param isConnected false once nobody is left to read the answer. Any thread may ask.
+ * @param clientSoftware what the client called itself when it asked for the versions; empty if it didn't
  */
 public record RequestContext(
         RequestHeader header,
@@ -22,7 +23,12 @@ public record RequestContext(
         Executor executor,
         Executor background,
         ConnectionAllowance allowance,
-        BooleanSupplier isConnected) {
+        BooleanSupplier isConnected, String clientSoftware) {
+    /** For a client that hasn't named its software. */
+    public RequestContext(RequestHeader header, InetSocketAddress client, KafkaPrincipal principal, Executor executor, Executor background, ConnectionAllowance allowance, BooleanSupplier isConnected) {
+        this(header, client, principal, executor, background, allowance, isConnected, "");
+    }
+
     public Caller caller() {
         return Caller.of(principal);
     }

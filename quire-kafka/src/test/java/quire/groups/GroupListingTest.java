@@ -1,5 +1,10 @@
 package quire.groups;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.groups.coordinator.Shards;
+import quire.kafka.InternalTopics;
+import quire.model.Topic;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -28,17 +33,19 @@ import quire.model.NodeInfo;
 class GroupListingTest {
     private final GroupsFixture groups = GroupsFixture.inUse();
     private final InMemoryBroker broker = groups.broker;
+    private final GroupsFixture other = GroupsFixture.inUse();
 
     @AfterEach
     void close() {
         groups.close();
+        other.close();
     }
 
     @Test
     void noNodeListsWhileAShardHasNoCoordinator() {
         groups.commit(5);
         giveShardToOtherNode();
-        assertThat(listed()).as("the other node lists it").isEmpty();
+        assertThat(listed()).containsExactly(GROUP);
 
         broker.setLeader(groups.journal(), JournalRow.NOBODY);
         assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
@@ -62,7 +69,7 @@ class GroupListingTest {
     }
 
     @Test
-    void aNodeWhoseShardHasJustMovedAwayRefusesUntilItIsBackSinceTheOthersMayHaveAnsweredBeforeThat() {
+    void aNodeWhoseShardHasJustMovedAwayDoesNotLeaveItOutSinceTheOthersMayHaveAnsweredBeforeThat() {
         groups.commit(5);
         groups.loseLeadership();
         assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
@@ -72,40 +79,76 @@ class GroupListingTest {
     }
 
     @Test
-    void butOnlyForAsLongAsAClientGoesOnWithOneListing() {
-        AtomicLong nanos = new AtomicLong();
-        CompleteListing listing = CompleteListing.watch(broker, nanos::get);
-        groups.loseLeadership();
-        nanos.set(CompleteListing.CLIENT_TIMEOUT.toNanos());
+    void itListsThatShardIfTheNewCoordinatorAnswers() {
+        giveShardToOtherNode();
 
-        assertThat(listing.list(() -> CompletableFuture.completedFuture(List.of()), Runnable::run))
-                .succeedsWithin(Duration.ofSeconds(30));
+        assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
-    void andNotIfItHasBeenDrained() {
-        NodeInfo self = Objects.requireNonNull(broker.cluster().topology().node(InMemoryBroker.NODE));
-        broker.change(new Change.PutNode(self.with(NodeInfo.Duty.MAINTENANCE)));
+    void soDoesANodeThatHasBeenDrained() {
+        broker.change(new Change.PutNode(self().with(NodeInfo.Duty.MAINTENANCE)));
         groups.loseLeadership();
+        reachOtherNode();
 
-        assertThat(listed()).isEmpty();
+        assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
-    void norIfItIsStoppingSinceTheClientWouldWaitForItsReturn() {
-        NodeInfo self = Objects.requireNonNull(broker.cluster().topology().node(InMemoryBroker.NODE));
-        broker.change(new Change.PutNode(self.with(NodeInfo.Liveness.STOPPING)));
+    void andOneThatIsStopping() {
+        broker.change(new Change.PutNode(self().with(NodeInfo.Liveness.STOPPING)));
         groups.loseLeadership();
+        reachOtherNode();
 
-        assertThat(listed()).isEmpty();
+        assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
-    void aRestartedNodeAnswersBeforeItsShardsAreBack() {
+    void andARestartedNodeBeforeItsShardsAreBack() {
         groups.loseLeadership();
         groups.restart();
+        reachOtherNode();
+
+        assertThat(listed()).containsExactly(GROUP);
+    }
+
+    @Test
+    void aClientThatDoesNotMergeGetsEachGroupFromOneNodeOnceShardsHaveSettled() {
+        giveShardToOtherNode();
+        groups.skipped = CompleteListing.CLIENT_TIMEOUT;
 
         assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void theJavaClientGetsEveryGroupFromEveryNodeHoweverLateItAsks() {
+        groups.clientSoftware = CompleteListing.MERGING_CLIENT;
+        String local = groupOfAnotherJournal();
+        groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(local), 9);
+        giveShardToOtherNode();
+        groups.skipped = Duration.ofDays(1);
+
+        assertThat(listed()).containsExactlyInAnyOrder(GROUP, local);
+    }
+
+    @Test
+    void orARefusalIfACoordinatorCannotBeConfirmed() {
+        groups.clientSoftware = CompleteListing.MERGING_CLIENT;
+        giveShardToOtherNode();
+        groups.skipped = Duration.ofDays(1);
+        other.broker.confirmed = CompletableFuture.completedFuture(false);
+
+        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    /** The other node answered before it got the shard, and this one is asked over a minute later. */
+    @Test
+    @ExpectedToFail
+    void anotherClientsListingThatTakesOverAMinuteIsCompleteToo() {
+        giveShardToOtherNode();
+        groups.skipped = CompleteListing.CLIENT_TIMEOUT;
+
+        assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
@@ -115,41 +158,6 @@ class GroupListingTest {
         broker.suspect(GroupsFixture.OTHER_NODE);
 
         assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
-    }
-
-    @Test
-    void aNodeListsTheGroupsThatLeaveAndThoseThatArriveJustAfterTheQuestion() {
-        var moments =
-                List.of(List.of("leaves", "stays"), List.of("stays", "arrives")).iterator();
-
-        var listing = CompleteListing.watch(broker, System::nanoTime)
-                .list(
-                        () -> CompletableFuture.completedFuture(moments.next().stream()
-                                .map(id -> new ListGroupsResponseData.ListedGroup().setGroupId(id))
-                                .toList()),
-                        Runnable::run);
-
-        assertThat(listing.join()).extracting("groupId").containsExactlyInAnyOrder("leaves", "stays", "arrives");
-    }
-
-    /** Its confirmation waits for a follower that has just died, which is just when that one's shards arrive. */
-    @Test
-    void aNodeLooksAgainIfAShardArrivesDuringItsLastLook() {
-        giveShardToOtherNode();
-        AtomicLong looks = new AtomicLong();
-
-        var listing = CompleteListing.watch(broker, () -> 0)
-                .list(
-                        () -> {
-                            if (looks.incrementAndGet() == 2) {
-                                groups.regainLeadership();
-                            }
-                            var arrived = new ListGroupsResponseData.ListedGroup().setGroupId(GROUP);
-                            return CompletableFuture.completedFuture(looks.get() > 2 ? List.of(arrived) : List.of());
-                        },
-                        task -> Thread.ofVirtual().start(task));
-
-        assertThat(listing.join()).extracting("groupId").containsExactly(GROUP);
     }
 
     @Test
@@ -174,6 +182,25 @@ class GroupListingTest {
         broker.change(new Change.PutJournal(
                 row.withReplicas(List.of(GroupsFixture.OTHER_NODE, InMemoryBroker.NODE), JournalRow.NOBODY)));
         groups.loseLeadership();
+        reachOtherNode();
+    }
+
+    private void reachOtherNode() {
+        other.commit(5);
+        broker.otherFrontEnd = other.broker.ownFrontEnd;
+    }
+
+    private NodeInfo self() {
+        return Objects.requireNonNull(broker.cluster().topology().node(InMemoryBroker.NODE));
+    }
+
+    private String groupOfAnotherJournal() {
+        Topic shards = groups.topic(InternalTopics.GROUPS);
+        return IntStream.iterate(0, number -> number + 1)
+                .mapToObj(number -> "acme.group" + number)
+                .filter(name -> shards.birthJournal(Shards.shardOf(name, shards)) != groups.journal())
+                .findFirst()
+                .orElseThrow();
     }
 
     private CompletableFuture<ListGroupsResponseData> tryList() {

@@ -46,6 +46,10 @@ final class GroupsFixture implements AutoCloseable {
     static final int OTHER_NODE = 2;
 
     final InMemoryBroker broker = new InMemoryBroker(9092);
+    volatile String clientSoftware = "";
+    /** Added to the clock by which listings judge how long ago a shard left. */
+    volatile Duration skipped = Duration.ZERO;
+
     private Groups groups;
 
     GroupsFixture() {
@@ -53,7 +57,7 @@ final class GroupsFixture implements AutoCloseable {
     }
 
     private GroupsFixture(Duration expiryCheckInterval) {
-        groups = Groups.start(broker, expiryCheckInterval, Groups.MEMORY_BYTES);
+        groups = Groups.start(broker, expiryCheckInterval, Groups.MEMORY_BYTES, () -> System.nanoTime() + skipped.toNanos());
     }
 
     static GroupsFixture inUse() {
@@ -106,7 +110,7 @@ final class GroupsFixture implements AutoCloseable {
                 Runnable::run,
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, Runnable::run)),
-                () -> true);
+                () -> true, clientSoftware);
         return handler.action().apply(context, request).thenApply(response ->
                 (T) overTheWire(response, type.newResponse(), version));
     }

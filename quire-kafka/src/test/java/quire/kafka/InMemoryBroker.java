@@ -1,6 +1,7 @@
 package quire.kafka;
 
 import java.lang.ref.WeakReference;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -98,6 +99,12 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     /** What each append claims to have read in search of an original. */
     public volatile long searchedBytes;
+
+    /** What answers when this node asks another's front end. */
+    public volatile Function<byte[], CompletableFuture<byte[]>> otherFrontEnd =
+            _ -> CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
+
+    public volatile Function<byte[], CompletableFuture<byte[]>> ownFrontEnd = otherFrontEnd;
 
     /** @param port where clients are told that this node listens */
     public InMemoryBroker(int port) {
@@ -361,6 +368,16 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     @Override
     public CompletableFuture<OptionalLong> newProducerId() {
         return ask(() -> OptionalLong.of(producerIds.getAndIncrement()));
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
+        return otherFrontEnd.apply(question).handle((answer, _) -> Optional.ofNullable(answer));
+    }
+
+    @Override
+    public void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {
+        ownFrontEnd = frontEnd;
     }
 
     @Override

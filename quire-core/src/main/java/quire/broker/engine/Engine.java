@@ -1,5 +1,9 @@
 package quire.broker.engine;
 
+import quire.broker.link.FrontEndCalls;
+import quire.protocol.FrontEndMessage;
+import java.util.function.Function;
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -78,6 +82,7 @@ public final class Engine implements Broker {
     private final Telemetry telemetry;
     private final NodeMessenger messenger;
     private final TrimRelay trimRelay;
+    private final FrontEndCalls frontEndCalls;
     private final SendScheduler scheduler;
     private final InFlightWindow quietWindow;
     private final InFlightWindow hotWindow;
@@ -108,6 +113,7 @@ public final class Engine implements Broker {
         telemetry = new Telemetry(config);
         messenger = new NodeMessenger(config.self(), host, contact, store::headroom, telemetry);
         trimRelay = new TrimRelay(nodeId(), messenger, cluster::topology);
+        frontEndCalls = new FrontEndCalls(messenger, cluster::version, host.engine());
         scheduler = new SendScheduler(host.engine());
 
         quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
@@ -213,6 +219,7 @@ public final class Engine implements Broker {
                 }
             }
             case HistoryMessage query -> history.receive(from.node(), query);
+            case FrontEndMessage call -> frontEndCalls.receive(from.node(), call);
             case StoredBytesMessage count -> spaceAdmission.receive(from.node(), count);
             case ControlMessage.Yield request ->
                 withJournal(request.journal(), journal -> journal.roles().onYield(request));
@@ -291,6 +298,7 @@ public final class Engine implements Broker {
         backlogReads.tick();
         history.tick();
         trimRelay.tick();
+        frontEndCalls.tick();
         quietWindow.tick();
         hotWindow.tick();
         spaceAdmission.tick();
@@ -386,6 +394,16 @@ public final class Engine implements Broker {
     @Override
     public CompletableFuture<OptionalLong> newProducerId() {
         return onEngine(producerIds::take);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
+        return onEngine(answer -> frontEndCalls.ask(node, question, answer));
+    }
+
+    @Override
+    public void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {
+        frontEndCalls.answerWith(frontEnd);
     }
 
     private <T> CompletableFuture<T> onEngine(Consumer<CompletableFuture<T>> start) {

@@ -1,5 +1,9 @@
 package quire.groups.api;
 
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import quire.groups.coordinator.Futures;
+import quire.kafka.RequestContext;
+import java.util.TreeMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -23,113 +27,89 @@ import quire.model.Topic;
 import quire.model.Topology;
 
 /**
- * Gives this node's part of a listing of groups. A client asks all the nodes at once, adds up their answers, and asks again
- * only those that refused or were unreachable. So a shard would pass for empty if it had no coordinator, or if it moved to
- * a node that had already answered from one that had yet to.
+ * Gives this node's answer to a listing of groups. A client asks all the nodes that it knows, each at its own time, and
+ * adds up their answers, while shards move between them.
  *
- * <p>Every node therefore refuses while any shard has no coordinator, since any of them may get it. And each looks twice, a
- * moment apart, so a shard that is handed over meanwhile is in the giver's first look or the receiver's second.
+ * <p>The Java client merges the answers by name, so it gets every shard from every node, fetched from whoever
+ * coordinates it. Each answer is then complete or refused by itself. Other clients would show every group once for each
+ * node, so they get the shards that this node has, or may have had when their listing began.
  */
 public final class CompleteListing implements Broker.Listener {
-    /** How long Kafka's clients go on with one call. A listing that began before that has been given up. */
+    /** How long Kafka's clients go on with one call, unless told otherwise. */
     public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
 
-    /** Longer than a handover, plus the time between one listing's arrivals at two nodes. */
-    private static final long BETWEEN_LOOKS_MILLIS = 200;
+    /** What the Java client calls itself. */
+    public static final String MERGING_CLIENT = "apache-kafka-java";
 
     /** Some clients don't ask again, so an election is waited out here. */
     private static final Duration PATIENCE = Duration.ofMillis(2500);
 
-    private static final long RETRY_MILLIS = 50;
+    private static final long RETRY_MILLIS = 100;
 
     private final Broker broker;
     private final Directory directory;
+    private final ShardListings listings;
     private final LongSupplier nanoClock;
-    private final Map<Integer, Long> lostNanosByJournal = new ConcurrentHashMap<>();
 
-    private CompleteListing(Broker broker, LongSupplier nanoClock) {
+    /** When this node last began or ceased to serve each journal that it has served. */
+    private final Map<Integer, Long> changeNanosByJournal = new ConcurrentHashMap<>();
+
+    private CompleteListing(Broker broker, ShardListings listings, LongSupplier nanoClock) {
         this.broker = broker;
         this.directory = new Directory(broker);
+        this.listings = listings;
         this.nanoClock = nanoClock;
     }
 
-    public static CompleteListing watch(Broker broker, LongSupplier nanoClock) {
-        CompleteListing listing = new CompleteListing(broker, nanoClock);
+    public static CompleteListing watch(Broker broker, ShardListings listings, LongSupplier nanoClock) {
+        CompleteListing listing = new CompleteListing(broker, listings, nanoClock);
         broker.listen(listing);
         return listing;
     }
 
     @Override
     public void leadershipChanged(int journal) {
-        if (broker.led(journal) == null) {
-            lostNanosByJournal.put(journal, nanoClock.getAsLong());
-        } else {
-            lostNanosByJournal.remove(journal);
-        }
+        changeNanosByJournal.put(journal, nanoClock.getAsLong());
     }
 
-    /** @param listOwnShards fails rather than leave out a shard that the metadata gives to this node */
-    public CompletableFuture<List<ListedGroup>> list(
-            Supplier<CompletableFuture<List<ListedGroup>>> listOwnShards, Executor executor) {
-        long deadlineNanos = nanoClock.getAsLong() + PATIENCE.toNanos();
-        Executor later = CompletableFuture.delayedExecutor(BETWEEN_LOOKS_MILLIS, MILLISECONDS, executor);
-        // A stopping node receives nothing, and a client that it leaves unanswered would wait for its return.
-        return look(deadlineNanos, listOwnShards, executor)
-                .thenCompose(first -> isStopping()
-                        ? CompletableFuture.completedFuture(first)
-                        : CompletableFuture.runAsync(() -> {}, later)
-                                .thenCompose(_ -> look(deadlineNanos, listOwnShards, executor))
-                                .thenApplyAsync(second -> union(first, second), executor));
+    CompletableFuture<List<ListedGroup>> list(RequestContext context, ListGroupsRequestData request) {
+        return listUntil(nanoClock.getAsLong() + PATIENCE.toNanos(), context, request);
     }
 
-    private static List<ListedGroup> union(List<ListedGroup> earlier, List<ListedGroup> later) {
-        Map<String, ListedGroup> byId = new LinkedHashMap<>();
-        earlier.forEach(group -> byId.put(group.groupId(), group));
-        later.forEach(group -> byId.put(group.groupId(), group));
-        return List.copyOf(byId.values());
-    }
-
-    private <T> CompletableFuture<T> look(
-            long deadlineNanos, Supplier<CompletableFuture<T>> listOwnShards, Executor executor) {
+    private CompletableFuture<List<ListedGroup>> listUntil(
+            long deadlineNanos, RequestContext context, ListGroupsRequestData request) {
         return directory
                 .sync()
                 .thenComposeAsync(
-                        synced -> {
-                            if (!synced) {
-                                throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
-                            }
-                            List<Integer> epochs = epochsOfShards();
-                            return listOwnShards.get().thenApply(listed -> unlessAShardHasMoved(epochs, listed));
-                        },
-                        executor)
+                        synced -> synced ? gather(context, request) : Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE),
+                        context.executor())
                 .exceptionallyComposeAsync(
-                        failure -> nanoClock.getAsLong() - deadlineNanos > 0
+                        failure -> nanoClock.getAsLong() - deadlineNanos > 0 || !context.isConnected().getAsBoolean()
                                 ? CompletableFuture.failedFuture(failure)
-                                : look(deadlineNanos, listOwnShards, executor),
-                        CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, executor));
+                                : listUntil(deadlineNanos, context, request),
+                        CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, context.executor()));
     }
 
-    /** A look can take as long as a failover, since it waits for a follower that has died. */
-    private <T> T unlessAShardHasMoved(List<Integer> epochsBefore, T listed) {
-        if (!epochsOfShards().equals(epochsBefore)) {
-            throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
-        }
-        return listed;
-    }
-
-    /** Throws unless every shard is in place. */
-    private List<Integer> epochsOfShards() {
+    private CompletableFuture<List<ListedGroup>> gather(RequestContext context, ListGroupsRequestData request) {
         Topic shards = directory.catalog().topic(InternalTopics.GROUPS);
         Topology topology = directory.topology();
-        List<Integer> epochs = new ArrayList<>();
+        boolean wantsAll = context.clientSoftware().equals(MERGING_CLIENT);
+        Map<Integer, List<Integer>> shardsByNode = new TreeMap<>();
         for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
             JournalRow row = topology.journal(shards.birthJournal(shard));
-            if (!hasCoordinator(row, topology) || wasTakenFromHere(row, topology)) {
-                throw Errors.COORDINATOR_NOT_AVAILABLE.exception();
+            // Whoever's share it is, since any node may get it, and a client asks again only those that refuse.
+            if (!hasCoordinator(row, topology)) {
+                return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
             }
-            epochs.add(row.epoch());
+            if (wantsAll || isInOwnShare(row, topology)) {
+                shardsByNode.computeIfAbsent(row.leader(), _ -> new ArrayList<>()).add(shard);
+            }
         }
-        return epochs;
+        return Futures.all(shardsByNode.entrySet().stream()
+                        .map(each -> listings.list(
+                                each.getKey(), each.getValue(), context.caller(), request, context.executor()))
+                        .toList())
+                .thenApplyAsync(parts -> parts.stream().flatMap(List::stream).toList(), context.executor());
     }
 
     /** The shards of a node that has died, or is stopping, are about to move. Only it knows that it still has them. */
@@ -139,21 +119,13 @@ public final class CompleteListing implements Broker.Listener {
                 && !broker.suspects().containsKey(leader.id());
     }
 
-    /**
-     * While this node was frozen or cut off, the others went on answering for seconds as if it had its shards. Those
-     * clients are still waiting for it, so it refuses until the shards are back or the clients have given up.
-     */
-    private boolean wasTakenFromHere(JournalRow row, Topology topology) {
-        return row.awaitsPreferredLeader()
-                && row.preferredLeader() == broker.nodeId()
-                && topology.node(row.preferredLeader()) instanceof NodeInfo self
-                && self.takesWork()
-                && lostNanosByJournal.get(row.id()) instanceof Long lostNanos
-                && nanoClock.getAsLong() - lostNanos < CLIENT_TIMEOUT.toNanos();
-    }
-
-    private boolean isStopping() {
-        return directory.topology().node(broker.nodeId()) instanceof NodeInfo self
-                && self.liveness() == NodeInfo.Liveness.STOPPING;
+    /** The others may have answered while a shard was still here. After a restart, that is one that this node will get back. */
+    private boolean isInOwnShare(JournalRow row, Topology topology) {
+        int self = broker.nodeId();
+        return row.leader() == self
+                || broker.led(row.id()) != null
+                || (row.preferredLeader() == self && topology.takesWork(self))
+                || (changeNanosByJournal.get(row.id()) instanceof Long changeNanos
+                        && nanoClock.getAsLong() - changeNanos < CLIENT_TIMEOUT.toNanos());
     }
 }

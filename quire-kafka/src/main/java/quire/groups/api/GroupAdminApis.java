@@ -58,7 +58,7 @@ public final class GroupAdminApis {
     }
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
-        return listing.list(() -> coordinator.list(context.caller(), request), context.executor())
+        return listing.list(context, request)
                 .thenApply(groups -> new ListGroupsResponseData().setGroups(groups));
     }
 

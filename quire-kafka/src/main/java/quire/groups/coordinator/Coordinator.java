@@ -1,5 +1,6 @@
 package quire.groups.coordinator;
 
+import java.util.concurrent.Executor;
 import static quire.groups.coordinator.Futures.refuse;
 
 import java.time.Duration;
@@ -132,25 +133,27 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
                 && journal.isOutOfSpace();
     }
 
-    /** The caller's groups in this node's shards. It fails rather than leave out one that is changing hands. */
-    public CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request) {
-        Topic topic = shardTopic();
+    /** The caller's groups in these shards. It fails unless this node coordinates them all. */
+    public CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request, List<Integer> wanted) {
         Shards running = shards;
         var all = new ArrayList<HostedShard>();
-        for (int shard = 0; topic != null && shard < topic.partitionCount(); shard++) {
+        for (int shard : wanted) {
             HostedShard hosted = running == null ? null : running.serving(shard);
-            if (hosted == null ? isAssignedHere(topic, shard) : hosted.tenants.reloadIfAnyIsDeleted()) {
+            if (hosted == null || hosted.tenants.reloadIfAnyIsDeleted()) {
                 return refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS);
             }
-            if (hosted != null) {
-                all.add(hosted);
-            }
+            all.add(hosted);
         }
         return Futures.all(
                         all.stream().map(shard -> shard.list(caller, request)).toList())
                 .exceptionallyCompose(_ -> refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
                 .thenCompose(listed -> confirm(all, Errors.COORDINATOR_NOT_AVAILABLE)
                         .thenApply(_ -> listed.stream().flatMap(List::stream).toList()));
+    }
+
+    /** For work that the engine's thread must not do. */
+    public Executor worker() {
+        return worker::run;
     }
 
     private static CompletableFuture<?> confirm(List<HostedShard> shards, Errors otherwise) {

@@ -57,6 +57,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final InetSocketAddress client;
     final Visitor visitor;
     final ConnectionAllowance allowance;
+    /** See {@code RequestContext.clientSoftware}. */
+    volatile String software = "";
+
     private final SocketChannel channel;
 
     private final Inbox inbox;

@@ -108,7 +108,11 @@ public final class Exchange {
                 large ? background : loop(),
                 background,
                 allowance(),
-                connection::isConnected);
+                connection::isConnected, connection.software);
+    }
+
+    void noteSoftware(String name) {
+        connection.software = name;
     }
 
     /** Has the reply encoded in the background. Any thread may call this. */

@@ -1,5 +1,6 @@
 package quire.kafka.net;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -16,6 +17,8 @@ import org.apache.kafka.common.protocol.Errors;
 public final class Routes {
     /** Version 5 asks the broker to check the cluster and node that the client expects. */
     private static final short LATEST_API_VERSIONS = 4;
+
+    private static final short FIRST_VERSION_WITH_SOFTWARE = 3;
 
     private final Map<ApiKeys, Route> byKey = new EnumMap<>(ApiKeys.class);
     private final List<ApiVersion> advertised = new ArrayList<>();
@@ -74,7 +77,12 @@ public final class Routes {
         return response;
     }
 
-    private void listVersions(Exchange exchange, ByteBuffer unusedBody) {
+    private void listVersions(Exchange exchange, ByteBuffer body) {
+        // Only the first field, a name whose length takes one byte, so that nothing of a stranger's is parsed.
+        int length = exchange.version() >= FIRST_VERSION_WITH_SOFTWARE && body.hasRemaining() ? body.get() - 1 : 0;
+        if (length > 0 && length <= body.remaining()) {
+            exchange.noteSoftware(StandardCharsets.US_ASCII.decode(body.slice(body.position(), length)).toString());
+        }
         exchange.reply(versions);
     }
 

@@ -1,0 +1,94 @@
+package quire.groups.api;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
+import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.Message;
+import org.apache.kafka.common.protocol.MessageUtil;
+import quire.broker.Broker;
+import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.Futures;
+import quire.kafka.Caller;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.Tenant;
+import quire.model.Tenants;
+
+/** Lists a caller's groups in some shards at the node that coordinates them, whether that is this one or another. */
+public final class ShardListings {
+    /** Of ListGroups, between nodes. */
+    private static final short VERSION = 5;
+
+    private final Broker broker;
+    private final Coordinator coordinator;
+
+    private ShardListings(Broker broker, Coordinator coordinator) {
+        this.broker = broker;
+        this.coordinator = coordinator;
+    }
+
+    public static ShardListings serve(Broker broker, Coordinator coordinator) {
+        var listings = new ShardListings(broker, coordinator);
+        broker.answerWith(question ->
+                CompletableFuture.completedFuture(question).thenComposeAsync(listings::answer, coordinator.worker()));
+        return listings;
+    }
+
+    /** Fails unless that node's followers confirm, after the call, that it coordinates them all. */
+    CompletableFuture<List<ListedGroup>> list(
+            int node, List<Integer> shards, Caller caller, ListGroupsRequestData request, Executor executor) {
+        if (node == broker.nodeId()) {
+            return coordinator.list(caller, request, shards);
+        }
+        byte[] question = new ByteWriter()
+                .bool(caller.isUnrestricted())
+                .string(Objects.requireNonNullElse(caller.tenant(), ""))
+                .int64(caller.tenantId())
+                .bytes(encode(request))
+                .list(shards, (shard, out) -> out.int32(shard))
+                .toArray();
+        return broker.askFrontEnd(node, question)
+                .thenApplyAsync(
+                        answer -> new ListGroupsResponseData(
+                                        accessorOf(answer.orElseThrow(Errors.COORDINATOR_NOT_AVAILABLE::exception)),
+                                        VERSION)
+                                .groups(),
+                        executor);
+    }
+
+    private CompletableFuture<byte[]> answer(byte[] question) {
+        ByteReader in = new ByteReader(question);
+        boolean unrestricted = in.bool();
+        String name = in.string();
+        long tenantId = in.int64();
+        var request = new ListGroupsRequestData(accessorOf(in.bytes()), VERSION);
+        Tenants tenants = broker.cluster().catalog().tenants();
+        Caller caller;
+        if (unrestricted) {
+            caller = Caller.ANYONE;
+        } else if (tenants.named(name) instanceof Tenant tenant && tenant.id().value() == tenantId) {
+            caller = Caller.tenant(name, tenant, tenants);
+        } else {
+            return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
+        }
+        return coordinator
+                .list(caller, request, in.list(ByteReader::int32))
+                .thenApplyAsync(groups -> encode(new ListGroupsResponseData().setGroups(groups)), coordinator.worker());
+    }
+
+    private static byte[] encode(Message message) {
+        return MessageUtil.byteBufferToArray(
+                MessageUtil.toByteBufferAccessor(message, VERSION).buffer());
+    }
+
+    private static ByteBufferAccessor accessorOf(byte[] bytes) {
+        return new ByteBufferAccessor(ByteBuffer.wrap(bytes));
+    }
+}
