@@ -162,3 +162,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
 - [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)
 - [A listing of groups left groups out](listing-leaves-groups-out.md)
+- [A departed producer's writes were thrown away](departed-producers-writes-dropped.md)

@@ -81,6 +81,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** When we began to wait for the client to send its next request, or the rest of it. */
     private long waitingSinceSeconds;
 
+    /** What is charged to its tenant for the writes that it left behind. */
+    private long leftoverBytes;
+
     Connection(SocketChannel channel, Loop loop, Visitor visitor) {
         this.channel = channel;
         this.loop = loop;
@@ -175,6 +178,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             inbox.shrink(Math.max(0, intake.expectedBytes()));
         } else {
             intake.discardAll();
+            releaseLeftovers();
         }
         // Reading on while a little is blocked saves two system calls, and notices a client that leaves.
         boolean reading = !gate.isHolding() && (progress == Progress.NEEDS_BYTES || inbox.size() < EARNEST_BYTES);
@@ -222,9 +226,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return Progress.BLOCKED;
         }
         if (!intake.tryReserve(route, whole)) {
-            if (allowance.isTenants()) {
-                dropIfAbandoned();
-            }
+            keepLeftoversOrDrop();
             return Progress.BLOCKED;
         }
         if (!whole) {
@@ -274,7 +276,25 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return waitMillis > 0;
     }
 
-    /** Nothing else would bound what a tenant's departed clients leave waiting. */
+    private void keepLeftoversOrDrop() {
+        if (state == State.ABANDONED && leftoverBytes == 0 && caller.tenant() instanceof String tenant) {
+            long bytes = EARNEST_BYTES + inbox.size();
+            if (loop.shares.leftovers().tryKeep(tenant, bytes)) {
+                leftoverBytes = bytes;
+            } else {
+                state = State.CLOSED;
+            }
+        }
+    }
+
+    private void releaseLeftovers() {
+        if (leftoverBytes > 0 && caller.tenant() instanceof String tenant) {
+            loop.shares.leftovers().release(tenant, leftoverBytes);
+            leftoverBytes = 0;
+        }
+    }
+
+    /** A debt can take any time to pay, so a client that is over its quota must stay for it. */
     private void dropIfAbandoned() {
         if (state == State.ABANDONED) {
             state = State.CLOSED;

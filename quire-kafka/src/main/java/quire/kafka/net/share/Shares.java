@@ -39,6 +39,7 @@ public final class Shares {
             new ThreadPoolExecutor.DiscardPolicy());
     private final Executor afterOthers;
     private final Map<String, Member> byTenant = new HashMap<>();
+    private final Leftovers leftovers = new Leftovers();
     private final ReplyMemory commonReplies;
     private final SideQueue commonBackground = new SideQueue(threads);
     private final SideQueue commonInspector = new SideQueue(threads);
@@ -85,6 +86,10 @@ public final class Shares {
         if (byTenant.get(tenant) instanceof Member member) {
             member.connections--;
         }
+    }
+
+    public Leftovers leftovers() {
+        return leftovers;
     }
 
     /** A share outlasts its connections while it holds anything, or reconnecting would be a way to get another. */
