@@ -33,6 +33,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How long a stalled client keeps memory that others need. */
     private static final int SCARCE_STALL_SECONDS = 3;
 
+    /** A client that sends a request more slowly than this is stalling. */
+    private static final int LEAST_BYTES_PER_SECOND = 4096;
+
     /** A quota may be raised while its debt is being paid. */
     private static final int RECHECK_QUOTA_MILLIS = 1000;
 
@@ -78,8 +81,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** An unfinished request has asked that no later one start. */
     private boolean held;
 
-    /** When we began to wait for the client to send its next request, or the rest of it. */
+    /** When we began to wait for the client to send its next request, or the rest of it. Progress brings it forward. */
     private long waitingSinceSeconds;
+
+    /** Progress that doesn't yet amount to a second. */
+    private long uncreditedBytes;
 
     /** What is charged to its tenant for the writes that it left behind. */
     private long leftoverBytes;
@@ -117,9 +123,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         if (inbox.size() == 0) {
             waitingSinceSeconds = loop.seconds();
+        } else if (!intake.holdsOverdraftThatOthersAwait()) {
+            credit(bytes.readableBytes());
         }
         inbox.add(bytes);
         startRequests();
+    }
+
+    /** Never beyond the present, so that a quick start doesn't pay for a long stall. */
+    private void credit(int bytes) {
+        uncreditedBytes += bytes;
+        waitingSinceSeconds = Math.min(loop.seconds(), waitingSinceSeconds + uncreditedBytes / LEAST_BYTES_PER_SECOND);
+        uncreditedBytes %= LEAST_BYTES_PER_SECOND;
     }
 
     @Override

@@ -115,6 +115,11 @@ final class Intake {
         return memory != null && !memory.isEmpty() && memory.keepsOthersWaiting();
     }
 
+    /** Other tenants may be the ones that wait, so a steady trickle is no excuse. */
+    boolean holdsOverdraftThatOthersAwait() {
+        return memory != null && memory.keepsOverdraftsWaiting();
+    }
+
     /** Hands the frame at the front, which must be whole, to its endpoint. Its reservation passes to the exchange. */
     void start(Lane lane, Outbox outbox) {
         connection.visitor.beforeRequest();

@@ -94,7 +94,11 @@ public final class RequestMemory extends MemoryShare<RequestMemory.Reservation> 
 
         /** Whether it matters to others how long this request's client takes to send it. */
         public boolean keepsOthersWaiting() {
-            return isTenants ? !line.isEmpty() || (isOverdraft && pool.areOverdraftsAwaited()) : pool.waiters.get() > 0;
+            return isTenants ? !line.isEmpty() || keepsOverdraftsWaiting() : pool.waiters.get() > 0;
+        }
+
+        public boolean keepsOverdraftsWaiting() {
+            return isTenants && isOverdraft && pool.areOverdraftsAwaited();
         }
 
         private void waitInLine() {
