@@ -164,3 +164,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [A listing of groups left groups out](listing-leaves-groups-out.md)
 - [A departed producer's writes were thrown away](departed-producers-writes-dropped.md)
 - [Producers on a slow link were cut off](slow-producers-cut-off.md)
+- [Describing 150,000 topics never returned](describing-all-topics-hangs.md)

@@ -47,7 +47,7 @@ public final class MembershipApis {
                 ApiHandler.of(ApiKeys.JOIN_GROUP, JoinGroupRequestData.class, LARGE_FRAME_BYTES, this::join),
                 ApiHandler.of(ApiKeys.SYNC_GROUP, SyncGroupRequestData.class, LARGE_FRAME_BYTES, this::sync),
                 ApiHandler.of(ApiKeys.HEARTBEAT, HeartbeatRequestData.class, SMALL_FRAME_BYTES, this::heartbeat),
-                ApiHandler.of(ApiKeys.LEAVE_GROUP, LeaveGroupRequestData.class, SMALL_FRAME_BYTES, this::leave),
+                ApiHandler.of(ApiKeys.LEAVE_GROUP, LeaveGroupRequestData.class, LARGE_FRAME_BYTES, this::leave),
                 ApiHandler.of(
                         ApiKeys.CONSUMER_GROUP_HEARTBEAT,
                         ConsumerGroupHeartbeatRequestData.class,

@@ -47,7 +47,7 @@ final class Intake {
             return null;
         }
         Route route = findRoute();
-        if (inbox.frameBytes() > route.maxFrameBytes()) {
+        if (inbox.frameBytes() > route.maxFrameBytesFor(connection.visitor.caller())) {
             throw new InvalidRequestException("a request of " + inbox.frameBytes() + " bytes is too large for its API");
         }
         return route;

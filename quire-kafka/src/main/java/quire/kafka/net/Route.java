@@ -1,5 +1,7 @@
 package quire.kafka.net;
 
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.function.BiFunction;
 import org.apache.kafka.common.protocol.ApiKeys;
 import quire.kafka.ApiHandler;
@@ -22,6 +24,13 @@ public record Route(
     /** Consumers commit without waiting, and each commit would otherwise cost them a flush of its own. */
     private static final int MAX_UNANSWERED_COMMITS = 256;
 
+    /** These may name every topic or group of the cluster, if their caller may. */
+    private static final Set<ApiKeys> SURVEYS = EnumSet.of(ApiKeys.METADATA, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_LOG_DIRS,
+            ApiKeys.LIST_OFFSETS, ApiKeys.OFFSET_FOR_LEADER_EPOCH, ApiKeys.OFFSET_FETCH, ApiKeys.FIND_COORDINATOR);
+
+    /** Enough for 150,000 of the longest names, if the heap can bear it. */
+    private static final int MAX_SURVEY_BYTES = (int) Math.min(Runtime.getRuntime().maxMemory() / 24, 40 << 20);
+
     /** Serves every stable version that the codec knows. */
     public static Route of(
             ApiKeys key, int maxFrameBytes, int maxUnanswered, BiFunction<Loop, Caller, Endpoint> endpoints) {
@@ -37,6 +46,10 @@ public record Route(
                 handler.maxFrameBytes(),
                 handler.key() == ApiKeys.OFFSET_COMMIT ? MAX_UNANSWERED_COMMITS : 1,
                 (_, _) -> endpoint);
+    }
+
+    int maxFrameBytesFor(Caller caller) {
+        return caller.isUnrestricted() && SURVEYS.contains(key) ? Math.max(maxFrameBytes, MAX_SURVEY_BYTES) : maxFrameBytes;
     }
 
     Route withFramesUpTo(int bytes) {
