@@ -95,7 +95,7 @@ final class HostedShard implements GroupWork {
     /** Any thread. One tenant's questions are put in the order given. */
     <T> CompletableFuture<T> ask(Caller caller, String groupId, Function<GroupTurn, CompletableFuture<T>> question) {
         return inTurnOf(Topic.tenantOf(groupId), () -> {
-            if (!tenants.admit(caller, groupId)) {
+            if (!tenants.admit(caller, groupId) || log.index().tenantsLeftOut().contains(Topic.tenantOf(groupId))) {
                 throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
             }
             GroupTurn started = new GroupTurn(this, library, caller, groupId);
@@ -115,6 +115,9 @@ final class HostedShard implements GroupWork {
         return inTurnOf(
                 Objects.requireNonNullElse(caller.tenant(), Tenant.OPERATOR),
                 () -> library.runtime().scheduleReadOperation("list-groups", partition, (shard, committed) -> {
+                    if (log.index().tenantsLeftOut().stream().anyMatch(tenant -> caller.mayName(tenant + "."))) {
+                        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+                    }
                     var listed =
                             new ArrayList<>(shard.listGroups(request.statesFilter(), request.typesFilter(), committed));
                     for (String groupId : log.index().groupIds(false)) {

@@ -16,6 +16,7 @@ import quire.model.Topic;
  */
 public final class GroupMemory {
     private static final int SMALL_TENANTS_IN_BUDGET = 1024;
+    private static final int UNLOADED_DIVISOR = 3;
 
     /** Rebalances of existing members may take a tenant this far past its quota, as a failover can. */
     private static final int UPKEEP_FACTOR = 2;
@@ -47,7 +48,7 @@ public final class GroupMemory {
     private final Map<String, Holding> byTenant = new HashMap<>();
     private volatile long usedBytes;
     private volatile long unloadedGroups;
-    /** For the indexes of groups that aren't loaded. These have a budget of their own, so as to crowd nobody out. */
+    /** For the indexes of groups that aren't loaded. These have a budget of their own, and borrow only what is free. */
     private long unloadedBytes;
 
     public GroupMemory(Tenants tenants, long budgetBytes) {
@@ -65,8 +66,14 @@ public final class GroupMemory {
         add(Topic.tenantOf(groupId), 0, 0, bytes);
     }
 
-    public boolean hasRoomToIndex() {
-        return unloadedBytes <= budgetBytes / 3;
+    /** What more the index of a shard that is loading may take. A large tenant's must leave a reserve. */
+    public long roomToIndex(boolean forLargeTenant) {
+        return budgetBytes / UNLOADED_DIVISOR - unloadedBytes
+                + Math.max(0, budgetBytes - usedBytes - (forLargeTenant ? budgetBytes / Purpose.LOADING.reserveDivisor : 0));
+    }
+
+    public boolean isSmall(long tenantBytes) {
+        return tenantBytes <= budgetBytes / SMALL_TENANTS_IN_BUDGET;
     }
 
     boolean hasRoomToLoad(String tenant, long bytes) {
@@ -116,8 +123,9 @@ public final class GroupMemory {
 
     private boolean fits(String tenant, long bytes, Purpose purpose) {
         long held = holding(tenant).bytes + bytes;
-        long free = budgetBytes - usedBytes - bytes;
-        return held <= budgetBytes / SMALL_TENANTS_IN_BUDGET
+        long borrowed = Math.max(0, unloadedBytes - budgetBytes / UNLOADED_DIVISOR);
+        long free = budgetBytes - usedBytes - borrowed - bytes;
+        return isSmall(held)
                 ? free >= 0
                 : free >= budgetBytes / purpose.reserveDivisor + held / purpose.shareDivisor;
     }

@@ -36,6 +36,10 @@ public final class GroupUsage {
         return indexBytes + stateBytes + memberBytes;
     }
 
+    public long indexBytes() {
+        return indexBytes;
+    }
+
     public boolean hasRoomToLoad() {
         return memory.hasRoomToLoad(tenant, bytes());
     }

@@ -1,5 +1,7 @@
 package quire.groups.log;
 
+import quire.model.Topic;
+import java.util.Objects;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenCustomHashMap;
@@ -55,6 +57,10 @@ public final class ShardIndex {
     private final long baseOffset;
     private final Map<String, Entry> groups = new HashMap<>();
     private final Set<String> emptied = new HashSet<>();
+    /** Each counts as one unloaded group. */
+    private final Map<String, GroupUsage> tenantsLeftOut = new HashMap<>();
+
+    private long bytesLeftOut;
     private long liveBytes;
     private boolean serving;
 
@@ -63,8 +69,43 @@ public final class ShardIndex {
         this.baseOffset = baseOffset;
     }
 
+    /** While the log is read. It gives up on the largest tenants, and on the shard only if small ones don't fit. */
+    void makeRoom() {
+        while (memory.roomToIndex(true) < 0) {
+            Map<String, Long> bytesByTenant = new HashMap<>();
+            groups.forEach((id, group) -> bytesByTenant.merge(Topic.tenantOf(id), group.usage.indexBytes(), Long::sum));
+            var largest = bytesByTenant.entrySet().stream().max(Map.Entry.comparingByValue());
+            if (largest.isEmpty() || memory.isSmall(largest.get().getValue())) {
+                break;
+            }
+            leaveOut(largest.get().getKey());
+            bytesLeftOut += largest.get().getValue();
+        }
+        if (memory.roomToIndex(false) < 0) {
+            throw new IllegalStateException("this node has no memory left to index it");
+        }
+    }
+
+    private void leaveOut(String tenant) {
+        for (String groupId : groupIds(false)) {
+            if (Topic.tenantOf(groupId).equals(tenant)) {
+                Objects.requireNonNull(groups.remove(groupId)).usage.release();
+            }
+        }
+        tenantsLeftOut.put(tenant, new GroupUsage(memory, tenant + "."));
+    }
+
+    /** Nothing is known of their groups in this shard, not even which there are. */
+    public Set<String> tenantsLeftOut() {
+        return tenantsLeftOut.keySet();
+    }
+
     void put(byte[] key, long offset, int valueBytes) {
-        Entry group = groups.computeIfAbsent(RecordKeys.groupOf(key), Entry::new);
+        String groupId = RecordKeys.groupOf(key);
+        if (!tenantsLeftOut.isEmpty() && tenantsLeftOut.containsKey(Topic.tenantOf(groupId))) {
+            return;
+        }
+        Entry group = groups.computeIfAbsent(groupId, Entry::new);
         byte[] own = RecordKeys.withoutGroup(key);
         long place = (offset - baseOffset) << SIZE_BITS | valueBytes;
         long before = group.places.put(own, place);
@@ -164,6 +205,9 @@ public final class ShardIndex {
 
     /** Whether loading the shard again would bring a deferred group back. */
     public boolean hasRoomForDeferred(Set<String> never) {
+        if (!tenantsLeftOut.isEmpty() && memory.roomToIndex(true) > bytesLeftOut) {
+            return true;
+        }
         return groups.entrySet().stream()
                 .anyMatch(group -> !group.getValue().usage.isLoaded()
                         && !group.getValue().places.isEmpty()
@@ -188,5 +232,7 @@ public final class ShardIndex {
     public void release() {
         groups.values().forEach(group -> group.usage.release());
         groups.clear();
+        tenantsLeftOut.values().forEach(GroupUsage::release);
+        tenantsLeftOut.clear();
     }
 }

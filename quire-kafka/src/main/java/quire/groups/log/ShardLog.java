@@ -101,9 +101,7 @@ public final class ShardLog {
     public CompletableFuture<Void> buildIndex(BiPredicate<byte[], byte[]> wanted) {
         return reader.readAll(startOffset, nextOffset, records -> {
             throwIfEnded();
-            if (!memory.hasRoomToIndex()) {
-                throw new IllegalStateException("this node has no memory left to index it");
-            }
+            index.makeRoom();
             for (Record record : records) {
                 byte[] key = Utils.toArray(record.key());
                 logBytes += record.sizeInBytes();
@@ -167,7 +165,8 @@ public final class ShardLog {
      */
     public void compactIfDue() {
         long dueBytes = holdsUnwanted ? 0 : GROWTH_FACTOR * index.liveBytes() + SLACK_BYTES;
-        if (compacting || logBytes <= Math.max(dueBytes, retryAtBytes)) {
+        // It copies only what is in the index, so it would destroy the groups of a tenant that was left out.
+        if (compacting || !index.tenantsLeftOut().isEmpty() || logBytes <= Math.max(dueBytes, retryAtBytes)) {
             return;
         }
         compacting = true;
