@@ -166,3 +166,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [Producers on a slow link were cut off](slow-producers-cut-off.md)
 - [Describing 150,000 topics never returned](describing-all-topics-hangs.md)
 - [Three tenants made a shard of groups unloadable](crowded-shard-never-loads.md)
+- [Stopping a node failed a tenant's consumers](group-quota-after-a-stop.md)

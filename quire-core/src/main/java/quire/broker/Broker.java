@@ -1,12 +1,12 @@
 package quire.broker;
 
-import java.util.function.Function;
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;

@@ -210,9 +210,15 @@ public final class Messages {
                     StoredBytes.class,
                     (m, out) -> out.int64(m.id()).list(m.bytes(), (item, o) -> o.int64(item)),
                     in -> new StoredBytes(in.int64(), in.list(ByteReader::int64)))
-            .add(30, FrontEndMessage.Question.class, (m, out) -> out.int64(m.id()).int64(m.version()).bytes(m.body()),
+            .add(
+                    30,
+                    FrontEndMessage.Question.class,
+                    (m, out) -> out.int64(m.id()).int64(m.version()).bytes(m.body()),
                     in -> new FrontEndMessage.Question(in.int64(), in.int64(), in.bytes()))
-            .add(31, FrontEndMessage.Answer.class, (m, out) -> out.int64(m.id()).bool(m.declined()).bytes(m.body()),
+            .add(
+                    31,
+                    FrontEndMessage.Answer.class,
+                    (m, out) -> out.int64(m.id()).bool(m.declined()).bytes(m.body()),
                     in -> new FrontEndMessage.Answer(in.int64(), in.bool(), in.bytes()))
             .add(
                     32,

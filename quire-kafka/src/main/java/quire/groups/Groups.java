@@ -1,9 +1,8 @@
 package quire.groups;
 
-import quire.groups.api.ShardListings;
-import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import quire.broker.Broker;
 import quire.groups.api.CompleteListing;
@@ -13,7 +12,9 @@ import quire.groups.api.MembershipApis;
 import quire.groups.api.OffsetCommitApi;
 import quire.groups.api.OffsetDeleteApi;
 import quire.groups.api.OffsetFetchApi;
+import quire.groups.api.ShardListings;
 import quire.groups.coordinator.Coordinator;
+import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
@@ -28,7 +29,8 @@ public final class Groups implements AutoCloseable {
     private final List<ApiHandler> handlers;
 
     private Groups(Broker broker, Duration expiryCheckInterval, long memoryBytes, LongSupplier nanoClock) {
-        memory = new GroupMemory(broker.cluster().catalog().tenants(), memoryBytes);
+        memory = new GroupMemory(
+                broker.cluster().catalog().tenants(), memoryBytes, () -> Shards.nodesStoodInFor(broker));
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
         handlers = Stream.of(
                         List.of(
@@ -39,7 +41,8 @@ public final class Groups implements AutoCloseable {
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
-                                        CompleteListing.watch(broker, ShardListings.serve(broker, coordinator), nanoClock),
+                                        CompleteListing.watch(
+                                                broker, ShardListings.serve(broker, coordinator), nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)

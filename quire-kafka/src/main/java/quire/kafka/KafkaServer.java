@@ -1,6 +1,5 @@
 package quire.kafka;
 
-import quire.kafka.net.Nudge;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import quire.kafka.auth.Policy;
 import quire.kafka.cluster.Directory;
 import quire.kafka.fetch.FetchApi;
 import quire.kafka.net.ClientPort;
+import quire.kafka.net.Nudge;
 import quire.kafka.net.Route;
 import quire.kafka.net.Routes;
 import quire.kafka.net.Visitor;
@@ -69,7 +69,11 @@ public final class KafkaServer implements AutoCloseable {
         handlers.addAll(new ConfigAdmin(directory, config).handlers());
         handlers.addAll(new LogAdmin(directory).handlers());
         List<Route> routes = Policy.guard(
-                List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)), handlers).stream().map(route -> Nudge.addTo(route, broker)).toList();
+                        List.of(ProduceApi.route(directory), fetch.route(), MetadataApi.route(directory, topics)),
+                        handlers)
+                .stream()
+                .map(route -> Nudge.addTo(route, broker))
+                .toList();
         port.open(
                 tls == null
                         ? trusting(new Routes(routes), accounts)

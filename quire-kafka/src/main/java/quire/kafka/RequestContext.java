@@ -23,9 +23,17 @@ public record RequestContext(
         Executor executor,
         Executor background,
         ConnectionAllowance allowance,
-        BooleanSupplier isConnected, String clientSoftware) {
+        BooleanSupplier isConnected,
+        String clientSoftware) {
     /** For a client that hasn't named its software. */
-    public RequestContext(RequestHeader header, InetSocketAddress client, KafkaPrincipal principal, Executor executor, Executor background, ConnectionAllowance allowance, BooleanSupplier isConnected) {
+    public RequestContext(
+            RequestHeader header,
+            InetSocketAddress client,
+            KafkaPrincipal principal,
+            Executor executor,
+            Executor background,
+            ConnectionAllowance allowance,
+            BooleanSupplier isConnected) {
         this(header, client, principal, executor, background, allowance, isConnected, "");
     }
 

@@ -1,19 +1,19 @@
 package quire.groups;
 
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
-import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import java.util.function.Supplier;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.eventually;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +64,10 @@ class CrowdedShardTest {
         groups.restartWith(2 * NODE_BYTES);
 
         assertThat(groups.committedOffset()).isEqualTo(8);
-        assertThat(eventually(crowding, answer -> answer.errorCode() == 0).topics().getFirst().partitions())
+        assertThat(eventually(crowding, answer -> answer.errorCode() == 0)
+                        .topics()
+                        .getFirst()
+                        .partitions())
                 .hasSize(PARTITIONS);
     }
 

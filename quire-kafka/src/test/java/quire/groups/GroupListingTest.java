@@ -1,10 +1,5 @@
 package quire.groups;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import quire.groups.coordinator.Shards;
-import quire.kafka.InternalTopics;
-import quire.model.Topic;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.GROUP;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -14,7 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,11 +17,15 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.groups.api.CompleteListing;
+import quire.groups.coordinator.Shards;
 import quire.kafka.InMemoryBroker;
+import quire.kafka.InternalTopics;
 import quire.model.Change;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Topic;
 
 /** A client adds up all the nodes' listings, so a group that no node lists seems not to exist. */
 @Execution(ExecutionMode.CONCURRENT)

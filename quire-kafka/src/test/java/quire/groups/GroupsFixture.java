@@ -57,7 +57,8 @@ final class GroupsFixture implements AutoCloseable {
     }
 
     private GroupsFixture(Duration expiryCheckInterval) {
-        groups = Groups.start(broker, expiryCheckInterval, Groups.MEMORY_BYTES, () -> System.nanoTime() + skipped.toNanos());
+        groups = Groups.start(
+                broker, expiryCheckInterval, Groups.MEMORY_BYTES, () -> System.nanoTime() + skipped.toNanos());
     }
 
     static GroupsFixture inUse() {
@@ -110,7 +111,8 @@ final class GroupsFixture implements AutoCloseable {
                 Runnable::run,
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, Runnable::run)),
-                () -> true, clientSoftware);
+                () -> true,
+                clientSoftware);
         return handler.action().apply(context, request).thenApply(response ->
                 (T) overTheWire(response, type.newResponse(), version));
     }

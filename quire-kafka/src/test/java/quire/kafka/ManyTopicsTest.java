@@ -32,9 +32,12 @@ class ManyTopicsTest {
     void allCanBeDescribed() {
         var request = new MetadataRequestData()
                 .setAllowAutoTopicCreation(false)
-                .setTopics(names.stream().map(name -> new MetadataRequestTopic().setName(name)).toList());
+                .setTopics(names.stream()
+                        .map(name -> new MetadataRequestTopic().setName(name))
+                        .toList());
 
-        assertThat(operator.call(request, MetadataResponseData.class).topics().size()).isEqualTo(names.size());
+        assertThat(operator.call(request, MetadataResponseData.class).topics().size())
+                .isEqualTo(names.size());
     }
 
     @Test
@@ -46,6 +49,9 @@ class ManyTopicsTest {
                                 .setResourceName(name))
                         .toList());
 
-        assertThat(operator.call(request, DescribeConfigsResponseData.class).results().size()).isEqualTo(names.size());
+        assertThat(operator.call(request, DescribeConfigsResponseData.class)
+                        .results()
+                        .size())
+                .isEqualTo(names.size());
     }
 }

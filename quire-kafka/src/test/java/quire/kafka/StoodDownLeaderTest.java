@@ -61,7 +61,10 @@ class StoodDownLeaderTest {
     void theNodeDoesNotNameItselfAsTheLeader() {
         var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(ORDERS)));
 
-        assertThat(client.call(request, MetadataResponseData.class).topics().find(ORDERS).partitions())
+        assertThat(client.call(request, MetadataResponseData.class)
+                        .topics()
+                        .find(ORDERS)
+                        .partitions())
                 .extracting(MetadataResponsePartition::leaderId)
                 .containsExactly(JournalRow.NOBODY, InMemoryBroker.NODE);
     }

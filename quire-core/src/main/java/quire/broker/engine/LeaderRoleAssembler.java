@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.journal.LeadershipCheck;
 import java.util.function.BooleanSupplier;
 import quire.broker.Broker;
 import quire.broker.Host;
@@ -9,6 +8,7 @@ import quire.broker.admission.WriteRefusals;
 import quire.broker.history.HistoryReader;
 import quire.broker.journal.LeaderRole;
 import quire.broker.journal.LeaderRoleFactory;
+import quire.broker.journal.LeadershipCheck;
 import quire.broker.journal.LedJournals;
 import quire.broker.load.JournalLoadMeter;
 import quire.broker.load.ReplicaPieces;

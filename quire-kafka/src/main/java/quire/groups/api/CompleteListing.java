@@ -1,25 +1,22 @@
 package quire.groups.api;
 
-import org.apache.kafka.common.message.ListGroupsRequestData;
-import quire.groups.coordinator.Futures;
-import quire.kafka.RequestContext;
-import java.util.TreeMap;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.Broker;
+import quire.groups.coordinator.Futures;
 import quire.kafka.InternalTopics;
+import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -84,7 +81,8 @@ public final class CompleteListing implements Broker.Listener {
                         synced -> synced ? gather(context, request) : Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE),
                         context.executor())
                 .exceptionallyComposeAsync(
-                        failure -> nanoClock.getAsLong() - deadlineNanos > 0 || !context.isConnected().getAsBoolean()
+                        failure -> nanoClock.getAsLong() - deadlineNanos > 0
+                                        || !context.isConnected().getAsBoolean()
                                 ? CompletableFuture.failedFuture(failure)
                                 : listUntil(deadlineNanos, context, request),
                         CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS, context.executor()));
@@ -102,7 +100,9 @@ public final class CompleteListing implements Broker.Listener {
                 return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
             }
             if (wantsAll || isInOwnShare(row, topology)) {
-                shardsByNode.computeIfAbsent(row.leader(), _ -> new ArrayList<>()).add(shard);
+                shardsByNode
+                        .computeIfAbsent(row.leader(), _ -> new ArrayList<>())
+                        .add(shard);
             }
         }
         return Futures.all(shardsByNode.entrySet().stream()

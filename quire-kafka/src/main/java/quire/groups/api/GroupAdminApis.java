@@ -58,8 +58,7 @@ public final class GroupAdminApis {
     }
 
     private CompletableFuture<ListGroupsResponseData> list(RequestContext context, ListGroupsRequestData request) {
-        return listing.list(context, request)
-                .thenApply(groups -> new ListGroupsResponseData().setGroups(groups));
+        return listing.list(context, request).thenApply(groups -> new ListGroupsResponseData().setGroups(groups));
     }
 
     private CompletableFuture<DescribeGroupsResponseData> describe(

@@ -92,10 +92,7 @@ public final class MembershipApis {
     /** Even "carry on" is confirmed, since another coordinator may have given the member's partitions away. */
     private CompletableFuture<HeartbeatResponseData> heartbeat(RequestContext context, HeartbeatRequestData request) {
         return coordinator
-                .ask(
-                        context.caller(),
-                        request.groupId(),
-                        turn -> turn.library().heartbeat(caller(context), request))
+                .ask(context.caller(), request.groupId(), turn -> turn.library().heartbeat(caller(context), request))
                 .exceptionally(failure -> new HeartbeatResponseData()
                         .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
     }
@@ -125,14 +122,11 @@ public final class MembershipApis {
                     .setErrorMessage("The cluster's disks are full."));
         }
         return coordinator
-                .ask(
-                        context.caller(),
-                        request.groupId(),
-                        turn -> {
-                            RequestLimits.check(request);
-                            turn.admission().heartbeat(turn.caller(), request);
-                            return turn.library().consumerGroupHeartbeat(caller(context), request);
-                        })
+                .ask(context.caller(), request.groupId(), turn -> {
+                    RequestLimits.check(request);
+                    turn.admission().heartbeat(turn.caller(), request);
+                    return turn.library().consumerGroupHeartbeat(caller(context), request);
+                })
                 .exceptionally(failure -> {
                     ApiError error = ApiError.fromThrowable(failure);
                     return new ConsumerGroupHeartbeatResponseData()

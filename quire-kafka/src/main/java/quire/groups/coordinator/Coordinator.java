@@ -1,12 +1,12 @@
 package quire.groups.coordinator;
 
-import java.util.concurrent.Executor;
 import static quire.groups.coordinator.Futures.refuse;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
@@ -134,7 +134,8 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
     }
 
     /** The caller's groups in these shards. It fails unless this node coordinates them all. */
-    public CompletableFuture<List<ListedGroup>> list(Caller caller, ListGroupsRequestData request, List<Integer> wanted) {
+    public CompletableFuture<List<ListedGroup>> list(
+            Caller caller, ListGroupsRequestData request, List<Integer> wanted) {
         Shards running = shards;
         var all = new ArrayList<HostedShard>();
         for (int shard : wanted) {

@@ -108,8 +108,11 @@ final class ShardLoader {
     private void reportDeferred() {
         Set<String> leftOut = shard.log.index().tenantsLeftOut();
         if (!leftOut.isEmpty()) {
-            LOG.warn("Shard {} of the consumer groups is served without the tenants {}, since there is no memory to index"
-                    + " their groups. It isn't compacted meanwhile.", shard.partition.partition(), leftOut);
+            LOG.warn(
+                    "Shard {} of the consumer groups is served without the tenants {}, since there is no memory to index"
+                            + " their groups. It isn't compacted meanwhile.",
+                    shard.partition.partition(),
+                    leftOut);
         }
         int deferred = shard.log.index().groupIds(false).size();
         if (deferred > 0) {

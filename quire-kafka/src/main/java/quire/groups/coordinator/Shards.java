@@ -19,8 +19,11 @@ import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.groups.limits.GroupMemory;
 import quire.groups.log.ShardLog;
+import quire.kafka.InternalTopics;
 import quire.model.Catalog;
+import quire.model.JournalRow;
 import quire.model.Topic;
+import quire.model.Topology;
 
 /**
  * Keeps the library coordinating exactly those shards whose journals this node leads. A shard whose write has failed is
@@ -105,6 +108,27 @@ public final class Shards implements Broker.Listener, AutoCloseable {
     /** The same as the library's own choice. */
     public static int shardOf(String groupId, Topic topic) {
         return Utils.abs(groupId.hashCode()) % topic.partitionCount();
+    }
+
+    /**
+     * How many other nodes may own shards that this one leads. A node that stays away ceases to be a preferred leader,
+     * so every absent replica counts too.
+     */
+    public static int nodesStoodInFor(Broker broker) {
+        Topic topic = broker.cluster().catalog().topic(InternalTopics.GROUPS);
+        Topology topology = broker.cluster().topology();
+        Set<Integer> nodes = new HashSet<>();
+        for (int shard = 0; topic != null && shard < topic.partitionCount(); shard++) {
+            JournalRow row = topology.journal(topic.birthJournal(shard));
+            if (row.leader() == broker.nodeId()) {
+                nodes.add(row.preferredLeader());
+                row.replicas().stream()
+                        .filter(node -> !topology.takesWork(node))
+                        .forEach(nodes::add);
+            }
+        }
+        nodes.remove(broker.nodeId());
+        return nodes.size();
     }
 
     /** Null unless the shard is loaded here. Any thread. */

@@ -2,6 +2,7 @@ package quire.groups.limits;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import org.apache.kafka.common.protocol.Errors;
 import quire.model.Quota;
 import quire.model.Tenants;
@@ -45,13 +46,16 @@ public final class GroupMemory {
 
     private final Tenants tenants;
     private final long budgetBytes;
+    private final IntSupplier nodesStoodInFor;
     private final Map<String, Holding> byTenant = new HashMap<>();
     private volatile long usedBytes;
     private volatile long unloadedGroups;
     /** For the indexes of groups that aren't loaded. These have a budget of their own, and borrow only what is free. */
     private long unloadedBytes;
 
-    public GroupMemory(Tenants tenants, long budgetBytes) {
+    /** @param nodesStoodInFor how many other nodes' groups this one may have taken over. Each brings its quotas along. */
+    public GroupMemory(Tenants tenants, long budgetBytes, IntSupplier nodesStoodInFor) {
+        this.nodesStoodInFor = nodesStoodInFor;
         this.tenants = tenants;
         this.budgetBytes = budgetBytes;
     }
@@ -68,8 +72,11 @@ public final class GroupMemory {
 
     /** What more the index of a shard that is loading may take. A large tenant's must leave a reserve. */
     public long roomToIndex(boolean forLargeTenant) {
-        return budgetBytes / UNLOADED_DIVISOR - unloadedBytes
-                + Math.max(0, budgetBytes - usedBytes - (forLargeTenant ? budgetBytes / Purpose.LOADING.reserveDivisor : 0));
+        return budgetBytes / UNLOADED_DIVISOR
+                - unloadedBytes
+                + Math.max(
+                        0,
+                        budgetBytes - usedBytes - (forLargeTenant ? budgetBytes / Purpose.LOADING.reserveDivisor : 0));
     }
 
     public boolean isSmall(long tenantBytes) {
@@ -81,7 +88,7 @@ public final class GroupMemory {
     }
 
     boolean hasRoomForUpkeep(String tenant, long bytes) {
-        return (holding(tenant).bytes + bytes) / UPKEEP_FACTOR <= limit(tenant, Quota.GROUP_BYTES)
+        return isWithin(tenant, Quota.GROUP_BYTES, (holding(tenant).bytes + bytes) / UPKEEP_FACTOR)
                 && fits(tenant, bytes, Purpose.UPKEEP);
     }
 
@@ -103,15 +110,21 @@ public final class GroupMemory {
     }
 
     boolean hasRoomToGrow(String tenant, long bytes) {
-        return holding(tenant).bytes + bytes <= limit(tenant, Quota.GROUP_BYTES) && fits(tenant, bytes, Purpose.GROWTH);
+        return isWithin(tenant, Quota.GROUP_BYTES, holding(tenant).bytes + bytes)
+                && fits(tenant, bytes, Purpose.GROWTH);
     }
 
     long limit(String tenant, Quota quota) {
         return tenants.limit(tenant, quota);
     }
 
+    private boolean isWithin(String tenant, Quota quota, long amount) {
+        long limit = limit(tenant, quota);
+        return amount <= limit || Math.ceilDiv(amount, 1 + nodesStoodInFor.getAsInt()) <= limit;
+    }
+
     private void require(String tenant, Quota quota, long held, long more, Errors refusal) {
-        if (more > 0 && held + more > limit(tenant, quota)) {
+        if (more > 0 && !isWithin(tenant, quota, held + more)) {
             throw refusal.exception("Tenant %s has reached its quota on this node: %s=%d."
                     .formatted(tenant, quota.key(), limit(tenant, quota)));
         }
@@ -125,9 +138,7 @@ public final class GroupMemory {
         long held = holding(tenant).bytes + bytes;
         long borrowed = Math.max(0, unloadedBytes - budgetBytes / UNLOADED_DIVISOR);
         long free = budgetBytes - usedBytes - borrowed - bytes;
-        return isSmall(held)
-                ? free >= 0
-                : free >= budgetBytes / purpose.reserveDivisor + held / purpose.shareDivisor;
+        return isSmall(held) ? free >= 0 : free >= budgetBytes / purpose.reserveDivisor + held / purpose.shareDivisor;
     }
 
     private Holding holding(String tenant) {

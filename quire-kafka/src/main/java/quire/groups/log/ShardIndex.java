@@ -1,7 +1,5 @@
 package quire.groups.log;
 
-import quire.model.Topic;
-import java.util.Objects;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenCustomHashMap;
@@ -10,11 +8,13 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quire.groups.limits.Footprint;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupUsage;
+import quire.model.Topic;
 
 /**
  * Where the last value of each key is in a shard's log, group by group. These live records are what the log would hold if

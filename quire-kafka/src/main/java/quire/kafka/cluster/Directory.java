@@ -1,6 +1,5 @@
 package quire.kafka.cluster;
 
-import quire.broker.ServingState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,6 +15,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.LedJournal;
+import quire.broker.ServingState;
 import quire.kafka.Caller;
 import quire.model.Catalog;
 import quire.model.JournalRow;
@@ -153,7 +153,8 @@ public final class Directory {
 
     /** The connection is then closed after the refusal, or its client would ask this node, which can't know, who leads. */
     public boolean hasStoodDownFrom(PartitionRef partition) {
-        return broker.servingState() == ServingState.ADRIFT && journalOf(partition).anyMatch(broker::hasStoodDown);
+        return broker.servingState() == ServingState.ADRIFT
+                && journalOf(partition).anyMatch(broker::hasStoodDown);
     }
 
     /** The leader to name in a refusal with this error, so that the client needn't ask (KIP-951). */

@@ -108,7 +108,8 @@ public final class Exchange {
                 large ? background : loop(),
                 background,
                 allowance(),
-                connection::isConnected, connection.software);
+                connection::isConnected,
+                connection.software);
     }
 
     void noteSoftware(String name) {

@@ -1,8 +1,8 @@
 package quire.kafka.net;
 
-import org.apache.kafka.common.protocol.ApiKeys;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
 import quire.broker.Broker;
 import quire.broker.ServingState;
 
@@ -32,7 +32,12 @@ public final class Nudge implements Endpoint {
         if (route.key() != ApiKeys.METADATA && route.key() != ApiKeys.FIND_COORDINATOR) {
             return route;
         }
-        return new Route(route.key(), route.minVersion(), route.maxVersion(), route.maxFrameBytes(), route.maxUnanswered(),
+        return new Route(
+                route.key(),
+                route.minVersion(),
+                route.maxVersion(),
+                route.maxFrameBytes(),
+                route.maxUnanswered(),
                 (loop, caller) -> new Nudge(broker, route.endpoints().apply(loop, caller)));
     }
 

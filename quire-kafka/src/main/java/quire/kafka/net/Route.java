@@ -25,11 +25,18 @@ public record Route(
     private static final int MAX_UNANSWERED_COMMITS = 256;
 
     /** These may name every topic or group of the cluster, if their caller may. */
-    private static final Set<ApiKeys> SURVEYS = EnumSet.of(ApiKeys.METADATA, ApiKeys.DESCRIBE_CONFIGS, ApiKeys.DESCRIBE_LOG_DIRS,
-            ApiKeys.LIST_OFFSETS, ApiKeys.OFFSET_FOR_LEADER_EPOCH, ApiKeys.OFFSET_FETCH, ApiKeys.FIND_COORDINATOR);
+    private static final Set<ApiKeys> SURVEYS = EnumSet.of(
+            ApiKeys.METADATA,
+            ApiKeys.DESCRIBE_CONFIGS,
+            ApiKeys.DESCRIBE_LOG_DIRS,
+            ApiKeys.LIST_OFFSETS,
+            ApiKeys.OFFSET_FOR_LEADER_EPOCH,
+            ApiKeys.OFFSET_FETCH,
+            ApiKeys.FIND_COORDINATOR);
 
     /** Enough for 150,000 of the longest names, if the heap can bear it. */
-    private static final int MAX_SURVEY_BYTES = (int) Math.min(Runtime.getRuntime().maxMemory() / 24, 40 << 20);
+    private static final int MAX_SURVEY_BYTES =
+            (int) Math.min(Runtime.getRuntime().maxMemory() / 24, 40 << 20);
 
     /** Serves every stable version that the codec knows. */
     public static Route of(
@@ -49,7 +56,9 @@ public record Route(
     }
 
     int maxFrameBytesFor(Caller caller) {
-        return caller.isUnrestricted() && SURVEYS.contains(key) ? Math.max(maxFrameBytes, MAX_SURVEY_BYTES) : maxFrameBytes;
+        return caller.isUnrestricted() && SURVEYS.contains(key)
+                ? Math.max(maxFrameBytes, MAX_SURVEY_BYTES)
+                : maxFrameBytes;
     }
 
     Route withFramesUpTo(int bytes) {

@@ -1,7 +1,7 @@
 package quire.kafka.net;
 
-import java.nio.charset.StandardCharsets;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -81,7 +81,9 @@ public final class Routes {
         // Only the first field, a name whose length takes one byte, so that nothing of a stranger's is parsed.
         int length = exchange.version() >= FIRST_VERSION_WITH_SOFTWARE && body.hasRemaining() ? body.get() - 1 : 0;
         if (length > 0 && length <= body.remaining()) {
-            exchange.noteSoftware(StandardCharsets.US_ASCII.decode(body.slice(body.position(), length)).toString());
+            exchange.noteSoftware(StandardCharsets.US_ASCII
+                    .decode(body.slice(body.position(), length))
+                    .toString());
         }
         exchange.reply(versions);
     }

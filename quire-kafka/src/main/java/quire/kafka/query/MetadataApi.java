@@ -1,13 +1,11 @@
 package quire.kafka.query;
 
-import quire.kafka.net.Nudge;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -16,7 +14,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import quire.broker.ServingState;
 import quire.kafka.admin.TopicAdmin;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;

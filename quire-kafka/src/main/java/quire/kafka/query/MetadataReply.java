@@ -1,6 +1,5 @@
 package quire.kafka.query;
 
-import quire.broker.Broker;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.AbstractList;
@@ -11,6 +10,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrok
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import quire.broker.Broker;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.TopicIds;

@@ -37,7 +37,9 @@ class MinoritySplitTest extends OneJournalStory {
     @Test
     void aLeaderThatHearsPingsButGetsNoMetadataStopsServingToo() {
         cluster.network().holdMetadataFor(a);
-        cluster.nodes().stream().filter(node -> node != a).forEach(node -> cluster.network().cutOneWay(a, node));
+        cluster.nodes().stream()
+                .filter(node -> node != a)
+                .forEach(node -> cluster.network().cutOneWay(a, node));
         orders.awaitLeaderOtherThan(a);
 
         cluster.runUntil(() -> orders.ledBy(a) == null, ofSeconds(6));
