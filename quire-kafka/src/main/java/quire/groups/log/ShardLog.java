@@ -42,7 +42,6 @@ public final class ShardLog {
 
     private final Broker broker;
     private final ShardReader reader;
-    private final GroupMemory memory;
     private final ShardIndex index;
     private final SharedConfirmation confirmations;
     private final Runnable onFailure;
@@ -78,7 +77,6 @@ public final class ShardLog {
             Runnable onFailure) {
         this.broker = broker;
         this.reader = new ShardReader(journal, topic, shard, housekeeping);
-        this.memory = memory;
         this.confirmations = new SharedConfirmation(journal);
         this.onFailure = onFailure;
         this.inDoubt = inDoubt;
