@@ -167,3 +167,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [Describing 150,000 topics never returned](describing-all-topics-hangs.md)
 - [Three tenants made a shard of groups unloadable](crowded-shard-never-loads.md)
 - [Stopping a node failed a tenant's consumers](group-quota-after-a-stop.md)
+- [a-controller-out-of-reach](a-controller-out-of-reach.md): a controller that kept its quorum but lost its other links fenced everybody

@@ -18,6 +18,7 @@ import quire.controller.history.NodeHello;
 import quire.controller.membership.DuplicateIdDetector;
 import quire.controller.membership.FailureDetector;
 import quire.controller.membership.NodeRegistrar;
+import quire.controller.membership.ReachCheck;
 import quire.controller.move.PartitionMover;
 import quire.controller.placement.JournalPool;
 import quire.controller.placement.ReassignmentPlanner;
@@ -57,6 +58,7 @@ final class ActiveController {
     private final Network network;
     private final Executor thread;
     private final FailureDetector detector;
+    private final ReachCheck reach;
     private final LeaderElector elector;
     private final MovePolicy policy;
     private final JournalPool pool;
@@ -85,13 +87,15 @@ final class ActiveController {
             Network network,
             Executor thread,
             IdFloors floors,
-            DuplicateIdDetector duplicates) {
+            DuplicateIdDetector duplicates,
+            ReachCheck reach) {
         this.term = term;
         this.clusterId = clusterId;
         this.state = state;
         this.quorum = quorum;
         this.network = network;
         this.thread = thread;
+        this.reach = reach;
         this.detector = new FailureDetector(config.silenceMillis(), config.graceMillis());
         this.auditor = new PieceAuditor(state, network);
         this.mover = new PartitionMover(state, network);
@@ -161,6 +165,8 @@ final class ActiveController {
                 decideSoon();
             }
             case ControlMessage.PieceReport report -> auditor.onReport(report);
+            case ControlMessage.Reach(List<Member> present) ->
+                reach.onReach(node.id(), present, state.topology(), detector);
             case AdminRequest request -> {
                 adminRequests.add(from, request);
                 decideSoon();
@@ -191,6 +197,7 @@ final class ActiveController {
         }
         if (history.haltedFor().isEmpty()) {
             policy.tick();
+            reach.review(state.topology(), detector);
         }
         tick++;
         balanceDue |= tick % BALANCE_TICKS == 0;
@@ -274,6 +281,9 @@ final class ActiveController {
 
     private void decideLiveness(PendingCommit pending) {
         registrar.decide(pending);
+        if (reach.isHandingOver()) {
+            return;
+        }
         for (NodeInfo node : detector.verdicts(pending.nodes())) {
             if (node.liveness() == NodeInfo.Liveness.LIVE) {
                 detector.putOnProbation(node.id());

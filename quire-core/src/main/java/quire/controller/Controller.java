@@ -12,6 +12,8 @@ import quire.controller.commit.Quorum;
 import quire.controller.history.IdFloors;
 import quire.controller.history.NodeHello;
 import quire.controller.membership.DuplicateIdDetector;
+import quire.controller.membership.ReachCheck;
+import quire.controller.membership.RollCall;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
@@ -41,6 +43,8 @@ public final class Controller implements Quorum.Listener {
     private final Executor thread;
     private final IdFloors floors;
     private final DuplicateIdDetector duplicates;
+    private final RollCall rollCall;
+    private final ReachCheck reach;
 
     /** Since a little while ago, so that a controller's first decision already takes account of what the nodes know. */
     private final Map<Integer, NodeHello> recentHellos = new TreeMap<>();
@@ -66,6 +70,8 @@ public final class Controller implements Quorum.Listener {
         this.thread = thread;
         this.floors = floors;
         this.duplicates = new DuplicateIdDetector(network);
+        this.rollCall = new RollCall(network);
+        this.reach = new ReachCheck(quorum, network);
     }
 
     public void receive(Member from, ControlMessage.ToController message) {
@@ -77,6 +83,14 @@ public final class Controller implements Quorum.Listener {
         }
         if (message instanceof ControlMessage.IdInUse answer) {
             duplicates.onIdInUse(from, answer, state.topology());
+            return;
+        }
+        if (message instanceof ControlMessage.Canvass) {
+            rollCall.onCanvass(from.node(), state.topology());
+            return;
+        }
+        if (message instanceof ControlMessage.Present) {
+            rollCall.onPresent(from);
             return;
         }
         if (message instanceof FirstPull(var digests)) {
@@ -114,6 +128,8 @@ public final class Controller implements Quorum.Listener {
     public void tick() {
         ticksSincePredecessor++;
         duplicates.tick();
+        rollCall.tick();
+        reach.tick();
         if (++tick % (5 * Ticks.PER_SECOND) == 0) {
             recentHellos.clear();
         }
@@ -184,7 +200,8 @@ public final class Controller implements Quorum.Listener {
     public void leading(long term, long clusterId) {
         notLeading();
         LOG.info("This node is now the active controller, in term {}", term);
-        active = new ActiveController(config, term, clusterId, state, quorum, network, thread, floors, duplicates);
+        active = new ActiveController(
+                config, term, clusterId, state, quorum, network, thread, floors, duplicates, reach);
         recentHellos.values().forEach(active::recall);
         if (predecessor != null) {
             active.succeeds(predecessor, ticksSincePredecessor);

@@ -118,6 +118,18 @@ public sealed interface ControlMessage extends Message {
     /** Asks a leader to finish what it has begun and then resign in favour of another member. */
     record Yield(int journal, int epoch, int successor) implements ControlMessage {}
 
+    /** From an active controller that misses several nodes, to another voter: which do you reach? */
+    record Canvass() implements ToController {}
+
+    /** From that voter to every node. */
+    record Roll() implements ControlMessage {}
+
+    /** The answer to a {@link Roll}. */
+    record Present() implements ToController {}
+
+    /** The answer to a {@link Canvass}. */
+    record Reach(List<Member> present) implements ToController {}
+
     /** Lets a node find out whether it hears anybody, when it hears no controller, or a peer whose connection broke. */
     record Knock(boolean answer) implements ControlMessage {}
 }

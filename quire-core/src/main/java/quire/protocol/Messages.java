@@ -22,6 +22,7 @@ import quire.protocol.ControlMessage.AboutJournal;
 import quire.protocol.ControlMessage.AdminReply;
 import quire.protocol.ControlMessage.AdminRequest;
 import quire.protocol.ControlMessage.Backlog;
+import quire.protocol.ControlMessage.Canvass;
 import quire.protocol.ControlMessage.Commit;
 import quire.protocol.ControlMessage.FirstPull;
 import quire.protocol.ControlMessage.Hello;
@@ -33,9 +34,12 @@ import quire.protocol.ControlMessage.Outset;
 import quire.protocol.ControlMessage.PieceReport;
 import quire.protocol.ControlMessage.Ping;
 import quire.protocol.ControlMessage.Pong;
+import quire.protocol.ControlMessage.Present;
 import quire.protocol.ControlMessage.Pull;
+import quire.protocol.ControlMessage.Reach;
 import quire.protocol.ControlMessage.ReadyToMove;
 import quire.protocol.ControlMessage.Rejection;
+import quire.protocol.ControlMessage.Roll;
 import quire.protocol.ControlMessage.Yield;
 import quire.protocol.CopyMessage.SomeBatches;
 import quire.protocol.CopyMessage.State;
@@ -280,6 +284,14 @@ public final class Messages {
                     Yield.class,
                     (m, out) -> out.int32(m.journal()).int32(m.epoch()).int32(m.successor()),
                     in -> new Yield(in.int32(), in.int32(), in.int32()))
+            .add(56, Canvass.class, (_, _) -> {}, _ -> new Canvass())
+            .add(57, Roll.class, (_, _) -> {}, _ -> new Roll())
+            .add(58, Present.class, (_, _) -> {}, _ -> new Present())
+            .add(
+                    59,
+                    Reach.class,
+                    (m, out) -> out.structs(m.present(), Member::write),
+                    in -> new Reach(in.structs(Member::read)))
             .add(43, Knock.class, (m, out) -> out.bool(m.answer()), in -> new Knock(in.bool()))
             .add(
                     44,

@@ -3,6 +3,7 @@ package quire.quorum;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -101,6 +102,34 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         if (proposer != null && run != null) {
             proposer.handOver(run::mayVote);
         }
+    }
+
+    @Override
+    public void handOverTo(int heir) {
+        Proposer proposer = listener.proposer();
+        if (proposer != null) {
+            proposer.handOver(voter -> voter == heir);
+        }
+    }
+
+    @Override
+    public int self() {
+        return config.nodeId();
+    }
+
+    @Override
+    public List<Integer> followers() {
+        Proposer proposer = listener.proposer();
+        VoterRun run = running;
+        return proposer == null || run == null
+                ? List.of()
+                : config.others().stream()
+                        .map(QuorumConfig.Voter::id)
+                        .filter(id -> run.mayVote(id)
+                                && proposer.leadership()
+                                        .heir(voter -> voter == id)
+                                        .isPresent())
+                        .toList();
     }
 
     /** A node that belongs to a cluster takes this one for one of its controllers. */

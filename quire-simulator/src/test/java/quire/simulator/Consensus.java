@@ -218,6 +218,27 @@ final class Consensus {
             }
         }
 
+        @Override
+        public void handOverTo(int heir) {
+            voters.stream()
+                    .filter(voter -> leader == this && voter.self() == heir && reaches(voter) && voter.hasMajority())
+                    .findFirst()
+                    .ifPresent(Consensus.this::elect);
+        }
+
+        @Override
+        public int self() {
+            return process.member.node();
+        }
+
+        @Override
+        public List<Integer> followers() {
+            return voters.stream()
+                    .filter(voter -> leader == this && voter != this && reaches(voter))
+                    .map(Voter::self)
+                    .toList();
+        }
+
         private CompletableFuture<Void> propose(byte @Nullable [] command) {
             if (!believesItLeads) {
                 return CompletableFuture.failedFuture(new IllegalStateException("not the leader"));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.JournalRow;
+import quire.model.Message;
 import quire.storage.disk.SimulatedDisk;
 
 /**
@@ -36,6 +37,8 @@ final class Nemesis {
         perhaps(0.4, this::storm);
         perhaps(0.2, this::splitNetwork);
         perhaps(0.2, this::starveOfMetadata);
+        perhaps(0.25, this::killLanes);
+        perhaps(0.2, this::cutOffTheController);
         perhaps(0.3, this::outage);
         perhaps(0.4, this::restoreOldDisk);
         perhaps(0.2, () -> spoilDisk(SimulatedNode::wipeDisk));
@@ -177,6 +180,29 @@ final class Nemesis {
         side.forEach(one -> rest.forEach(other -> cluster.network().cut(one, other)));
         endLater(() ->
                 side.forEach(one -> rest.forEach(other -> cluster.network().mend(one, other))));
+    }
+
+    /** One kind of connection, into or out of one node, with one peer or with all. */
+    private void killLanes() {
+        SimulatedNode node = victim();
+        Message.Lane lane = world.oneOf(List.of(Message.Lane.values()));
+        boolean outwards = world.chance(0.5);
+        for (SimulatedNode peer : world.chance(0.5) ? cluster.nodes() : List.of(victim())) {
+            endLater(cluster.network().killLane(outwards ? node : peer, outwards ? peer : node, lane));
+        }
+    }
+
+    /** From some nodes or all, while it keeps its quorum. */
+    private void cutOffTheController() {
+        if (cluster.consensus.leader() != JournalRow.NOBODY) {
+            SimulatedNode controller = cluster.activeController();
+            double share = world.chance(0.3) ? 1 : 0.6;
+            List<Runnable> mends = cluster.nodes().stream()
+                    .filter(_ -> world.chance(share))
+                    .map(node -> cluster.network().cutPeerPort(controller, node))
+                    .toList();
+            endLater(() -> mends.forEach(Runnable::run));
+        }
     }
 
     private void starveOfMetadata() {

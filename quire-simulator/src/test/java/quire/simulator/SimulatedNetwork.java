@@ -59,6 +59,7 @@ public final class SimulatedNetwork {
     private final long latency;
     private final boolean[][] cut = new boolean[MAX_NODES][MAX_NODES];
     private final long[] lastArrival = new long[MAX_NODES * MAX_NODES * LANES];
+    private final boolean[] deadLanes = new boolean[MAX_NODES * MAX_NODES * LANES];
     private final List<Hold> holds = new ArrayList<>();
     private double loss;
     private double duplication;
@@ -85,6 +86,27 @@ public final class SimulatedNetwork {
         world.note(() -> "FAULT over: " + one + " and " + other + " reach each other");
         cut[one.id()][other.id()] = false;
         cut[other.id()][one.id()] = false;
+    }
+
+    /** One connection loses all that is sent on it, while the others between the two nodes work. Returns what mends it. */
+    public Runnable killLane(SimulatedNode from, SimulatedNode to, Message.Lane lane) {
+        world.note(() -> "FAULT " + from + "'s " + lane + " lane to " + to + " is dead");
+        deadLanes[link(from.id(), to.id(), lane)] = from != to;
+        return () -> deadLanes[link(from.id(), to.id(), lane)] = false;
+    }
+
+    /** Unlike a {@link #cut}, this leaves the quorum's port alone. Returns what mends it. */
+    public Runnable cutPeerPort(SimulatedNode one, SimulatedNode other) {
+        List<Runnable> mends = new ArrayList<>();
+        for (Message.Lane lane : Message.Lane.values()) {
+            mends.add(killLane(one, other, lane));
+            mends.add(killLane(other, one, lane));
+        }
+        return () -> mends.forEach(Runnable::run);
+    }
+
+    private static int link(int from, int to, Message.Lane lane) {
+        return (from * MAX_NODES + to) * LANES + lane.ordinal();
     }
 
     /** The shares of messages that are lost, sent twice, and held up so that others overtake them. */
@@ -119,6 +141,7 @@ public final class SimulatedNetwork {
     /** Messages that were being held are lost. */
     public void heal() {
         Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
+        Arrays.fill(deadLanes, false);
         holds.clear();
         setWeather(0, 0, 0);
     }
@@ -139,7 +162,8 @@ public final class SimulatedNetwork {
         byte[] bytes = out.toArray();
         world.absorb(Arrays.hashCode(bytes));
         replicationMessages += message.lane() == Message.Lane.CONTROL ? 0 : 1;
-        if (cut[from][to] || (from != to && loss > 0 && world.chance(loss))) {
+        int link = link(from, to, message.laneIn(sender.broker.cluster().topology()));
+        if (cut[from][to] || deadLanes[link] || (from != to && loss > 0 && world.chance(loss))) {
             return;
         }
         Runnable arrival = () -> arrive(sender, to, bytes);
@@ -156,8 +180,6 @@ public final class SimulatedNetwork {
             world.after(world.between(latency, 3 * World.SECOND), arrival);
             return;
         }
-        int link = (from * MAX_NODES + to) * LANES
-                + message.laneIn(sender.broker.cluster().topology()).ordinal();
         long delay = from == to ? 1 : world.random.nextLong(latency / 2, latency);
         lastArrival[link] = Math.max(lastArrival[link], world.now() + delay);
         world.after(lastArrival[link] - world.now(), arrival);

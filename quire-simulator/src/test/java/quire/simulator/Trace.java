@@ -23,6 +23,8 @@ final class Trace {
     static boolean isHeartbeat(Message message) {
         return message instanceof ControlMessage.Ping
                 || message instanceof ControlMessage.Pong
+                || message instanceof ControlMessage.Roll
+                || message instanceof ControlMessage.Present
                 || message instanceof ControlMessage.Knock
                 || message instanceof ControlMessage.Offer;
     }

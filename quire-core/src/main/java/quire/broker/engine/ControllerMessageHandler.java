@@ -45,6 +45,7 @@ final class ControllerMessageHandler {
     void receive(Member from, Message message, Store.Space space) {
         switch (message) {
             case ControlMessage.Ping ping -> onPing(from.node(), ping, space);
+            case ControlMessage.Roll _ -> network.send(from.node(), new ControlMessage.Present());
             case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
             case ControlMessage.Rejection rejection -> notices.onRejection(rejection);
             case ControlMessage.IdClaimed claim -> onIdClaimed(from.node(), claim);

@@ -1,5 +1,6 @@
 package quire.controller.commit;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The consensus log under the controller, as one voter sees it. Any thread may call it; no call blocks. */
@@ -26,6 +27,15 @@ public interface Quorum {
 
     /** Asks that another voter lead. Does nothing if this one doesn't, or no other can. */
     void handOver();
+
+    /** The same, for this heir only. */
+    void handOverTo(int heir);
+
+    /** This voter's id. */
+    int self();
+
+    /** The other voters that are answering this one as their leader, and could take over. */
+    List<Integer> followers();
 
     /** The state that the quorum replicates. Calls come one at a time, in order, on threads that may block. */
     interface Listener {

@@ -138,6 +138,15 @@ public final class FailureDetector {
         return watch(node).answered && silentTicks(node) <= silenceTicks / 2;
     }
 
+    boolean isOutOfReach(NodeInfo node) {
+        return watch(node).refused || silentTicks(node) > silenceTicks / 2;
+    }
+
+    /** Too long for a busy machine, yet before a silence of most nodes is held against them. */
+    boolean isLongSilent(NodeInfo node) {
+        return silentTicks(node) > 2L * silenceTicks;
+    }
+
     private long silentTicks(NodeInfo node) {
         return tick - watch(node).heardTick;
     }
