@@ -168,3 +168,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [Three tenants made a shard of groups unloadable](crowded-shard-never-loads.md)
 - [Stopping a node failed a tenant's consumers](group-quota-after-a-stop.md)
 - [a-controller-out-of-reach](a-controller-out-of-reach.md): a controller that kept its quorum but lost its other links fenced everybody
+- [read-errors-that-pass](read-errors-that-pass.md): read errors that pass made the store delete sound files
+- [outdated-table-of-contents](outdated-table-of-contents.md): a partition served another journal's batches
+- [stepping-over-damage](stepping-over-damage.md): stepping over one damaged message could take hours
+- [descriptors-of-tables](descriptors-of-tables.md): a descriptor leaked for each data file

@@ -12,6 +12,12 @@ public record CommittedBatch(long partitionId, long timeMillis, long bytesBefore
         return Batches.baseOffset(bytes) + Batches.recordCount(bytes);
     }
 
+    public boolean overlaps(OffsetRange range) {
+        return partitionId == range.partitionId()
+                && Batches.baseOffset(bytes) < range.to()
+                && endOffset() > range.from();
+    }
+
     public void write(ByteWriter out) {
         out.int64(partitionId).int64(timeMillis).int64(bytesBefore).bytes(bytes);
     }

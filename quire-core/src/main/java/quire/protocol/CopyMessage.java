@@ -33,7 +33,18 @@ public sealed interface CopyMessage extends Message {
         }
 
         public boolean isAnsweredBy(SomeBatches answer) {
-            return answer.id == id && answer.replies == replies;
+            return answer.id == id && answer.replies == replies && asksFor(answer.batches);
+        }
+
+        /** Batches come in the order of the ranges. */
+        private boolean asksFor(List<CommittedBatch> batches) {
+            int next = 0;
+            for (OffsetRange range : ranges) {
+                while (next < batches.size() && batches.get(next).overlaps(range)) {
+                    next++;
+                }
+            }
+            return next == batches.size();
         }
 
         /** What still stands of this request after an answer, or null. Both ends work it out alike. */

@@ -43,6 +43,7 @@ final class Nemesis {
         perhaps(0.4, this::restoreOldDisk);
         perhaps(0.2, () -> spoilDisk(SimulatedNode::wipeDisk));
         perhaps(0.3, this::damageDisk);
+        perhaps(0.15, this::failReads);
         perhaps(0.1, this::wipeSeveralDisks);
         perhaps(0.15, this::loseNodeForGood);
         perhaps(0.2, operator::addNode);
@@ -239,6 +240,13 @@ final class Nemesis {
                 node.kill();
             }
         });
+    }
+
+    /** On one node, or on storage that all share. It is no bad disk, since nothing is lost unless a node gives it up. */
+    private void failReads() {
+        List<SimulatedNode> nodes = world.chance(0.5) ? List.of(victim()) : List.copyOf(cluster.nodes());
+        nodes.forEach(node -> node.failReads(true));
+        endLater(() -> nodes.forEach(node -> node.failReads(false)));
     }
 
     private void spoilDisk(Consumer<SimulatedNode> spoil) {

@@ -13,10 +13,12 @@ import java.util.function.Supplier;
 import quire.broker.scheduling.FairQueue;
 import quire.model.JournalRow;
 import quire.model.Network;
+import quire.model.OffsetRange;
 import quire.model.Ticks;
 import quire.model.Topology;
 import quire.protocol.HistoryMessage.CancelQuery;
 import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRef;
 import quire.protocol.HistoryMessage.PieceRefusal;
@@ -125,7 +127,7 @@ final class PieceClient {
         if (!(calls.get(answer.id()) instanceof Call call) || !call.asked.remove(from)) {
             return;
         }
-        if (answer instanceof PieceRefusal) {
+        if (answer instanceof PieceRefusal || answer instanceof PieceBatches read && !isOf(call.query, read)) {
             call.refusers.add(from);
             if (from == call.node) {
                 askNext(call);
@@ -135,6 +137,12 @@ final class PieceClient {
             call.result.complete(answer);
         }
         startWaiting();
+    }
+
+    private static boolean isOf(PieceQuery query, PieceBatches read) {
+        var asked = new OffsetRange(
+                query.piece().pieceId(), query.offset(), query.piece().endOffset());
+        return read.batches().stream().allMatch(batch -> batch.overlaps(asked));
     }
 
     private void fail(Call call) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quire.storage.disk.Disk;
 import quire.storage.index.IndexHealth;
 import quire.storage.index.IndexRun;
+import quire.storage.log.DamageMarks;
 import quire.storage.log.DataFile;
 import quire.storage.log.DataFiles;
 import quire.storage.log.LogRecord;
@@ -58,7 +59,7 @@ public final class DiskRecovery {
      */
     public DiskRecovery(Disk disk, int nodeId, List<Executor> helpers) throws IOException {
         this.disk = disk;
-        this.listing = disk.list();
+        this.listing = new TreeMap<>(disk.list());
         try (Arena arena = Arena.ofShared()) {
             newest = CheckpointFiles.readNewest(disk, listing, arena);
             if (newest == null) {
@@ -268,6 +269,17 @@ public final class DiskRecovery {
             disk.sync(last.name());
         }
         orphans.deleteSegmentAt(freshAddress());
+        deleteDoubtfulTables();
+    }
+
+    /** Where a segment ends that the checkpoint doesn't name as complete, replay has just decided. Its table may differ. */
+    private void deleteDoubtfulTables() throws IOException {
+        DataFile last = files.holding(checkpoint.logAddress() - 1);
+        for (DataFile segment : files.segmentsFrom(last == null ? checkpoint.logAddress() : last.address())) {
+            if (listing.remove(TablesOfContents.nameFor(segment)) != null) {
+                disk.delete(TablesOfContents.nameFor(segment));
+            }
+        }
     }
 
     private Set<String> namesInUse() {
@@ -278,6 +290,7 @@ public final class DiskRecovery {
         for (DataFile file : files.all()) {
             used.add(file.name());
             used.add(TablesOfContents.nameFor(file));
+            used.add(DamageMarks.nameFor(file));
         }
         for (IndexRun run : runs()) {
             used.add(run.name());

@@ -48,7 +48,7 @@ final class LogReplay {
         boolean areAllSound = true;
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
             if (byKey.get(image.key()) instanceof ReplicaReplay replica) {
-                enqueueUncommitted(replica, image.uncommitted());
+                enqueueUncommitted(replica, image);
                 areAllSound &= !replica.hasLostEntries();
             }
         }
@@ -63,10 +63,10 @@ final class LogReplay {
         return SharedWork.offer(tasks, helpers);
     }
 
-    private void enqueueUncommitted(ReplicaReplay replica, List<JournalTail.Extent> extents) throws IOException {
-        for (JournalTail.Extent extent : extents) {
+    private void enqueueUncommitted(ReplicaReplay replica, Checkpoint.ReplicaImage image) throws IOException {
+        for (JournalTail.Extent extent : image.uncommitted()) {
             LogRecord record = read(extent);
-            if (record == null) {
+            if (record == null || record.replica() != image.key()) {
                 replica.loseFrom(extent.address());
                 return;
             }

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import quire.storage.disk.Disk;
 import quire.storage.index.RunIndex;
+import quire.storage.log.DamageMarks;
 import quire.storage.log.DataFile;
 import quire.storage.log.RetiredFiles;
 import quire.storage.log.TablesOfContents;
@@ -35,6 +36,7 @@ public final class OrphanFiles {
         return DataFile.named(name, 0) != null
                 || CheckpointFiles.isCheckpoint(name)
                 || name.endsWith(RunIndex.SUFFIX)
+                || name.endsWith(DamageMarks.SUFFIX)
                 || name.endsWith(TablesOfContents.SUFFIX);
     }
 

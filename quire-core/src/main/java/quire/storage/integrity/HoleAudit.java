@@ -6,8 +6,10 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import quire.partition.Partition;
 import quire.storage.StoreConfig;
+import quire.storage.index.IndexEntry;
 import quire.storage.index.IndexHealth;
 import quire.storage.log.StoreSnapshot;
 import quire.storage.replica.PartitionReader;
@@ -37,6 +39,7 @@ public final class HoleAudit {
     private final ReplicaRegistry registry;
     private final StoreConfig config;
     private final Function<ReplicaContents, PartitionReader> readers;
+    private final Predicate<IndexEntry> isInGap;
     private final Deque<Walk> left = new ArrayDeque<>();
     private final List<Walk> toRepeat = new ArrayList<>();
     private long startedFor = -1;
@@ -44,11 +47,14 @@ public final class HoleAudit {
     /** Copies that await an install aren't in any state yet, so their holes can be found only by a later audit. */
     private boolean sawTransfer;
 
+    /** @param isInGap whether the batch lies in a part of its file of which nothing is known */
     public HoleAudit(
             IndexHealth health,
             ReplicaRegistry registry,
             StoreConfig config,
-            Function<ReplicaContents, PartitionReader> readers) {
+            Function<ReplicaContents, PartitionReader> readers,
+            Predicate<IndexEntry> isInGap) {
+        this.isInGap = isInGap;
         this.health = health;
         this.registry = registry;
         this.config = config;
@@ -95,7 +101,8 @@ public final class HoleAudit {
     }
 
     private void walkOn(Walk walk) throws IOException {
-        var search = readers.apply(walk.replica).findHole(walk.partitionId, walk.offset, config.entriesPerStep());
+        var search =
+                readers.apply(walk.replica).findHole(walk.partitionId, walk.offset, config.entriesPerStep(), isInGap);
         walk.offset = search.offset();
         walk.foundHole |= search.foundHole();
         if (search.isAtEnd()) {

@@ -84,9 +84,10 @@ public final class Scrubber {
         address = from;
         LogRecordScanner scanner = new LogRecordScanner(disk, file, from, end);
         while (address < end && address - from < stepBytes) {
+            // The first bad record is enough: the file will be rewritten, and that finds the others.
+            scanner.searchOnly(1);
             LogRecord record = scanner.next();
-            long validFrom = record == null ? end : record.address();
-            if (validFrom > address) {
+            if (record == null) {
                 file.markDamaged();
             }
             address = record == null ? end : record.end();

@@ -69,7 +69,7 @@ public final class DataFile {
         length = endAddress - address;
     }
 
-    /** A damaged file is rewritten as soon as may be. That leaves holes in the index, which the {@code HoleAudit} reports. */
+    /** A damaged file is rewritten as soon as each of its live batches can be read, from it or from a mended copy. */
     public void markDamaged() {
         damaged = true;
     }

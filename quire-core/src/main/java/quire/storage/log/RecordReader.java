@@ -29,7 +29,7 @@ public final class RecordReader {
         this.counters = counters;
     }
 
-    /** A record for each entry, or null where it is damaged or gone. */
+    /** A record for each entry, or null where it is damaged, gone, or not the batch that the entry describes. */
     public List<@Nullable LogRecord> read(List<IndexEntry> entries) throws IOException {
         List<@Nullable LogRecord> records = new ArrayList<>(entries.size());
         while (records.size() < entries.size()) {
@@ -50,7 +50,12 @@ public final class RecordReader {
                 if (record == null && file != null) {
                     file.markDamaged();
                 }
-                records.add(record);
+                records.add(
+                        record != null
+                                        && record.holdsBatch()
+                                        && record.indexEntry().equals(entry)
+                                ? record
+                                : null);
             }
         }
         return records;

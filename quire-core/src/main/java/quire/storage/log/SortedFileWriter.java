@@ -59,7 +59,10 @@ public final class SortedFileWriter {
     /** Returns the table of contents. */
     public IndexRun finish() throws IOException {
         sync();
-        return table.finish();
+        IndexRun finished = table.finish();
+        // Until then its descriptor could not be closed.
+        disk.sync(finished.name());
+        return finished;
     }
 
     private void drain() throws IOException {

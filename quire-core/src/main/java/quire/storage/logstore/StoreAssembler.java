@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.storage.StoreConfig;
@@ -15,14 +16,18 @@ import quire.storage.checkpoint.Checkpointer;
 import quire.storage.checkpoint.DiskRecovery;
 import quire.storage.disk.Disk;
 import quire.storage.disk.ReservedSpaceDisk;
+import quire.storage.index.IndexEntry;
 import quire.storage.index.IndexRun;
 import quire.storage.index.RunIndex;
 import quire.storage.integrity.HoleAudit;
 import quire.storage.integrity.IndexRebuild;
 import quire.storage.integrity.Scrubber;
+import quire.storage.log.DamageMarks;
+import quire.storage.log.DataFile;
 import quire.storage.log.DataFiles;
 import quire.storage.log.LogCache;
 import quire.storage.log.LogFlusher;
+import quire.storage.log.LogRecord;
 import quire.storage.log.LogWriter;
 import quire.storage.log.RecordReader;
 import quire.storage.log.RetiredFiles;
@@ -30,6 +35,7 @@ import quire.storage.log.SegmentWriter;
 import quire.storage.log.SpareSegments;
 import quire.storage.log.TablesOfContents;
 import quire.storage.reclaim.FileRetirer;
+import quire.storage.reclaim.KeptFiles;
 import quire.storage.reclaim.Reclaimer;
 import quire.storage.reclaim.RewriteOutput;
 import quire.storage.reclaim.SegmentRewrite;
@@ -57,6 +63,7 @@ final class StoreAssembler {
     private final SpareSegments spares;
     private final RetiredFiles retired;
     private final RunIndex index;
+    private final DamageMarks marks;
     private final TablesOfContents contents;
     private final RecordReader records;
 
@@ -89,7 +96,9 @@ final class StoreAssembler {
         retired = new RetiredFiles(disk, spares);
         recovery.orphans().moveTo(retired);
         index = index();
-        contents = new TablesOfContents(disk, counters, files, recovery.listing());
+        marks = new DamageMarks(disk, files, recovery.listing());
+        contents = new TablesOfContents(
+                disk, counters, files, recovery.listing(), marks, index.health(), key -> registry.replica(key) != null);
         records = new RecordReader(disk, files, cache, counters, false);
     }
 
@@ -176,18 +185,38 @@ final class StoreAssembler {
         var readingAhead = new RecordReader(disk, files, cache, counters, true);
         SegmentRewrite.Factory rewrites = inputs -> {
             var output = new RewriteOutput(disk, files, contents, index, counters, config, log.identity(), random);
-            return new SegmentRewrite(inputs, contents, registry::isLive, readingAhead, output, config.stepBytes());
+            return new SegmentRewrite(
+                    inputs,
+                    contents,
+                    registry::isLive,
+                    readingAhead,
+                    this::recordServedFor,
+                    output,
+                    config.stepBytes());
         };
-        var retirer = new FileRetirer(files, contents, retired, index, disk, config);
-        return new Reclaimer(config, files, registry::isLive, rewrites, retirer, contents, gauge, log);
+        var retirer = new FileRetirer(files, contents, marks, retired, index, disk, config);
+        var kept = new KeptFiles(contents, marks, registry::isLive, records, this::recordServedFor);
+        return new Reclaimer(config, files, registry::isLive, rewrites, retirer, contents, kept, gauge, log);
+    }
+
+    private @Nullable LogRecord recordServedFor(IndexEntry batch) throws IOException {
+        ReplicaContents replica = registry.replica(batch.replica());
+        return replica == null ? null : reader(replica).recordServedFor(batch);
+    }
+
+    private boolean isInGap(IndexEntry batch) {
+        return files.holding(batch.address()) instanceof DataFile file && contents.isInGap(file, batch.address());
     }
 
     private Housekeeper housekeeper(LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser) {
         var rebuild = new IndexRebuild(index, disk, files, registry::isLive, contents);
-        var audit = new HoleAudit(index.health(), registry, config, this::reader);
+        var audit = new HoleAudit(index.health(), registry, config, this::reader, this::isInGap);
         var scrubber = new Scrubber(disk, files, index, counters, config);
-        List<Housekeeper.Job> jobs =
-                List.of(eraser::step, _ -> index.step(gauge.roomBytes() / 2), rebuild::step, audit::step);
+        List<Housekeeper.Job> jobs = List.of(
+                eraser::step,
+                _ -> index.step(gauge.roomBytes() / 2),
+                rebuild::step,
+                snapshot -> !rebuild.isBehind() && audit.step(snapshot));
         return new Housekeeper(tasks, log, contents, gauge, spares, reclaimer, scrubber, jobs);
     }
 

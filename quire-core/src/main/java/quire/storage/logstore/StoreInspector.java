@@ -62,7 +62,7 @@ public final class StoreInspector {
     /** Every valid record, in the order of the files. */
     public void dump(Consumer<Item> out) throws IOException {
         for (DataFile file : recovery.files().all()) {
-            LogRecordScanner scanner = new LogRecordScanner(disk, file, file.address(), file.end());
+            LogRecordScanner scanner = scannerOf(file);
             for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
                 ReplicaContents replica = replicas.get(record.replica());
                 out.accept(new Item(
@@ -74,6 +74,12 @@ public final class StoreInspector {
                         describe(record)));
             }
         }
+    }
+
+    private LogRecordScanner scannerOf(DataFile file) {
+        LogRecordScanner scanner = new LogRecordScanner(disk, file, file.address(), file.end());
+        scanner.expectAfterGaps(replicas::containsKey);
+        return scanner;
     }
 
     private String describe(LogRecord record) throws IOException {
@@ -124,7 +130,7 @@ public final class StoreInspector {
     }
 
     private void verify(DataFile file, List<String> problems) throws IOException {
-        LogRecordScanner scanner = new LogRecordScanner(disk, file, file.address(), file.end());
+        LogRecordScanner scanner = scannerOf(file);
         for (long address = file.address(); address < file.end(); ) {
             LogRecord record = scanner.next();
             long validFrom = record == null ? file.end() : record.address();

@@ -15,6 +15,9 @@ public final class FileUsage {
     /** When this run of the node first saw the file complete. */
     final long sinceMillis;
 
+    /** Whether the operator has been told that it is among the {@link KeptFiles}. */
+    boolean wasKept;
+
     private long liveBytes;
     private long liveBatchBytes;
     private long surveyedAtDeaths = NEVER;

@@ -3,6 +3,7 @@ package quire.storage.reclaim;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,13 +43,14 @@ public final class Reclaimer {
     private final SegmentRewrite.Factory rewrites;
     private final FileRetirer retirer;
     private final TablesOfContents contents;
+    private final KeptFiles kept;
     private final SpaceGauge gauge;
     private final LogWriter log;
 
     private final RewritePolicy policy;
     /** The settled files, oldest first. */
     private final Map<DataFile, FileUsage> settled = new LinkedHashMap<>();
-    /** The same, least recently surveyed first, but for those being rewritten. */
+    /** The same, least recently surveyed first, but for those being rewritten or kept. */
     private final SequencedSet<FileUsage> surveyOrder = new LinkedHashSet<>();
 
     /** Those of them that have had no survey yet. */
@@ -81,6 +83,7 @@ public final class Reclaimer {
             SegmentRewrite.Factory rewrites,
             FileRetirer retirer,
             TablesOfContents contents,
+            KeptFiles kept,
             SpaceGauge gauge,
             LogWriter log) {
 
@@ -90,6 +93,7 @@ public final class Reclaimer {
         this.rewrites = rewrites;
         this.retirer = retirer;
         this.contents = contents;
+        this.kept = kept;
         this.gauge = gauge;
         this.log = log;
 
@@ -131,7 +135,7 @@ public final class Reclaimer {
         FileUsage usage = settled.get(file);
         if (usage != null) {
             condemned.add(usage);
-            if (!chosen.contains(usage)) {
+            if (!chosen.contains(usage) && !kept.contains(usage)) {
                 survey(usage, snapshot);
             }
         }
@@ -151,19 +155,26 @@ public final class Reclaimer {
         boolean isShortOfSpace = gauge.space(snapshot.flushedAddress()) != Store.Space.ENOUGH;
         boolean surveyed = surveyIfDue(snapshot, isShortOfSpace);
         try {
+            if (kept.release(snapshot.nowMillis()) instanceof FileUsage usage) {
+                surveyOrder.addFirst(usage.outdated());
+            }
             return stepRewrite(snapshot, isShortOfSpace) || surveyed;
         } catch (DiskFullException | DamagedRunException e) {
             LOG.warn("Rewriting is put off: {}", e.getMessage());
-            if (rewrite != null) {
-                rewrite.abandon();
-            }
-            rewrite = null;
-            chosen.forEach(usage -> surveyOrder.addFirst(usage.outdated()));
-            chosen.clear();
-            toCheckBeforeRewrite.clear();
+            abandonRewrite();
             chooseAtMillis = snapshot.nowMillis() + RETRY_MILLIS;
             return false;
         }
+    }
+
+    private void abandonRewrite() throws IOException {
+        if (rewrite != null) {
+            rewrite.abandon();
+        }
+        rewrite = null;
+        chosen.forEach(usage -> surveyOrder.addFirst(usage.outdated()));
+        chosen.clear();
+        toCheckBeforeRewrite.clear();
     }
 
     private boolean surveyIfDue(StoreSnapshot snapshot, boolean isShortOfSpace) throws IOException {
@@ -198,14 +209,22 @@ public final class Reclaimer {
 
     private void survey(FileUsage usage, StoreSnapshot snapshot) throws IOException {
         unsurveyed.remove(usage);
-        if (!usage.isUpToDate(snapshot)) {
+        if (!usage.isUpToDate(snapshot) || usage.file.isDamaged()) {
             long liveBefore = usage.liveBatchBytes();
             contents.read(usage.file, entries -> usage.survey(entries.filter(isLive), snapshot));
             locatedDeadBytes += liveBefore - usage.liveBatchBytes();
         }
-        if (usage.liveBytes() == 0) {
+        if (contents.mayHideBatches(usage.file)) {
+            keep(usage, null, snapshot);
+        } else if (usage.liveBytes() == 0) {
             retire(usage);
         }
+    }
+
+    private void keep(FileUsage usage, @Nullable IndexEntry obstacle, StoreSnapshot snapshot) throws IOException {
+        kept.keep(usage, obstacle, snapshot.nowMillis());
+        surveyOrder.remove(usage);
+        chosen.remove(usage);
     }
 
     private boolean stepRewrite(StoreSnapshot snapshot, boolean isShortOfSpace) throws IOException {
@@ -228,7 +247,8 @@ public final class Reclaimer {
     }
 
     private boolean choose(StoreSnapshot snapshot, boolean isShortOfSpace) {
-        chosen.addAll(policy.choose(settled.values(), condemned, snapshot, isShortOfSpace, gauge.roomBytes()));
+        chosen.addAll(policy.choose(
+                notKept(settled.values()), notKept(condemned), snapshot, isShortOfSpace, gauge.roomBytes()));
         chosen.forEach(surveyOrder::remove);
         chosen.forEach(unsurveyed::remove);
         toCheckBeforeRewrite.addAll(chosen);
@@ -238,7 +258,20 @@ public final class Reclaimer {
         return !chosen.isEmpty();
     }
 
+    private List<FileUsage> notKept(Collection<FileUsage> usages) {
+        return usages.stream().filter(usage -> !kept.contains(usage)).toList();
+    }
+
     private void finish(SegmentRewrite done, StoreSnapshot snapshot) throws IOException {
+        if (!done.isComplete()) {
+            for (FileUsage input : done.inputs()) {
+                if (done.mustKeep(input)) {
+                    keep(input, done.obstacleIn(input), snapshot);
+                }
+            }
+            abandonRewrite();
+            return;
+        }
         List<DataFile> outputs = done.publish();
         rewrite = null;
         done.inputs().forEach(this::retire);

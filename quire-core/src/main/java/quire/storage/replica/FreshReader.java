@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.partition.Partition;
 import quire.storage.BatchInfo;
@@ -17,6 +18,7 @@ import quire.storage.log.LogRecord;
 /** Reads what one replica still has in memory, on any thread and without blocking. */
 record FreshReader(ReplicaContents replica, LogCache cache) {
     private static final long[] NOTHING = {};
+    private static final int HEADERS_BYTES = LogRecord.BATCH_HEADER_BYTES + Batches.HEADER_BYTES;
 
     boolean has(long partitionId, long offset) {
         return locate(partitionId, offset, 0).length > 0;
@@ -33,21 +35,37 @@ record FreshReader(ReplicaContents replica, LogCache cache) {
             totalBytes += (int) located[i + 1];
         }
         ByteBuffer out = allocator.apply(totalBytes);
+        ByteBuffer header = ByteBuffer.allocate(HEADERS_BYTES);
         int copied = 0;
-        while (copied < located.length
-                && cache.copy(located[copied] + LogRecord.BATCH_HEADER_BYTES, (int) located[copied + 1], out)) {
-            copied += 2;
+        for (long next = offset; copied < located.length; copied += 2) {
+            IndexEntry found = batchAt(located[copied], partitionId, next, header);
+            if (found == null
+                    || !cache.copy(located[copied] + LogRecord.BATCH_HEADER_BYTES, (int) located[copied + 1], out)) {
+                break;
+            }
+            next = found.endOffset();
         }
         return copied == 0 ? null : out.flip();
+    }
+
+    /** Null unless the cache has a record at this address, and it holds that offset of this replica's partition. */
+    private @Nullable IndexEntry batchAt(long address, long partitionId, long offset, ByteBuffer header) {
+        if (!cache.copy(address, HEADERS_BYTES, header.clear())) {
+            return null;
+        }
+        IndexEntry found = new LogRecord(address, header).indexEntry();
+        boolean isOwn = found.replica() == replica.key() && found.partitionId() == partitionId;
+        return isOwn && found.baseOffset() <= offset && offset < found.endOffset() ? found : null;
     }
 
     List<CommittedBatch> batches(long partitionId, long offset, int maxBytes) {
         int count = locate(partitionId, offset, maxBytes).length / 2;
         RecentBatches recent = replica.memtable().recent(partitionId);
         List<CommittedBatch> batches = new ArrayList<>(count);
+        ByteBuffer header = ByteBuffer.allocate(HEADERS_BYTES);
         for (long next = offset; recent != null && batches.size() < count; ) {
             IndexEntry entry = recent.first(IndexQuery.from(replica.key(), partitionId, next));
-            if (entry == null || entry.baseOffset() > next) {
+            if (entry == null || batchAt(entry.address(), partitionId, next, header) == null) {
                 break;
             }
             ByteBuffer bytes = ByteBuffer.allocate(entry.sizeBytes());

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
@@ -209,18 +210,53 @@ public final class PartitionReader {
     /** @param offset where to go on from */
     public record HoleSearch(long offset, boolean foundHole, boolean isAtEnd) {}
 
-    /** Checks that the index has a partition's next batches, up to and including the first hole, which it reports. */
-    public HoleSearch findHole(long partitionId, long offset, int maxBatches) throws IOException {
+    /**
+     * Checks that the index has a partition's next batches, up to and including the first hole, which it reports.
+     *
+     * @param isLost such an entry counts as a hole
+     */
+    public HoleSearch findHole(long partitionId, long offset, int maxBatches, Predicate<IndexEntry> isLost)
+            throws IOException {
         try {
             return Objects.requireNonNull(untilStable(partitionId, retained -> {
                 Walk walk = new Walk(retained, Math.max(offset, retained.from()));
                 for (int i = 0; i < maxBatches && walk.offset < retained.to(); i++) {
-                    walk.next();
+                    IndexEntry entry = walk.next();
+                    if (isLost.test(entry) && !isMended(entry, isLost)) {
+                        throw missing(retained, entry.baseOffset(), entry.endOffset());
+                    }
                 }
                 return new HoleSearch(walk.offset, false, walk.offset >= retained.to());
             }));
         } catch (Missing hole) {
             return new HoleSearch(hole.range.to(), true, false);
+        }
+    }
+
+    /** While a batch is in the cache, its entry in the memtable comes before that of its mended copy. */
+    private boolean isMended(IndexEntry batch, Predicate<IndexEntry> isLost) throws IOException {
+        IndexQuery query = IndexQuery.from(replica.key(), batch.partitionId(), batch.baseOffset());
+        return index.seek(query).filter(registry::isLive).next() instanceof IndexEntry copy
+                && MergedCursor.overrides(copy, batch)
+                && !isLost.test(copy);
+    }
+
+    /** The record that a read of this batch gives, which may be another copy. If none, it is reported as for any read. */
+    public @Nullable LogRecord recordServedFor(IndexEntry batch) throws IOException {
+        try {
+            return untilStable(batch.partitionId(), retained -> {
+                if (batch.endOffset() <= retained.from() || batch.endOffset() > retained.to()) {
+                    return null;
+                }
+                IndexEntry served = new Walk(retained, batch.endOffset() - 1).next();
+                LogRecord record = records.read(List.of(served)).getFirst();
+                if (record == null) {
+                    throw missing(retained, served.baseOffset(), served.endOffset());
+                }
+                return replica.awaitsInstall(served) || served.endOffset() != batch.endOffset() ? null : record;
+            });
+        } catch (Missing reported) {
+            return null;
         }
     }
 

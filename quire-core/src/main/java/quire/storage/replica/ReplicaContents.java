@@ -107,6 +107,11 @@ public final class ReplicaContents {
                 && !wasTruncated(entry);
     }
 
+    /** Such a copy may yet be abandoned, so no other can be given up for it. */
+    boolean awaitsInstall(IndexEntry entry) {
+        return entry.isFromTransfer() && !basis.installedTransfers.contains(entry.origin());
+    }
+
     private boolean wasTruncated(IndexEntry entry) {
         if (entry.origin() == IndexEntry.FROM_JOURNAL) {
             for (Truncation range : truncations) {

@@ -87,6 +87,7 @@ public final class SimulatedDisk implements Disk {
     private long capacityBytes = 1L << 40;
     private long usedBytes = UNCOUNTED;
     private long changes;
+    private boolean readsFail;
     private long failFromChange = Long.MAX_VALUE;
 
     /** The disk as the next process finds it after a kill, with its page cache; or a copy to be put back later. */
@@ -167,6 +168,11 @@ public final class SimulatedDisk implements Disk {
         }
     }
 
+    /** While it lasts every read fails, though writes work and no byte changes. */
+    public synchronized void failReads(boolean fail) {
+        readsFail = fail;
+    }
+
     /** Reads that include this byte fail from now on. */
     public synchronized void breakSector(String name, long position) {
         files.getOrDefault(name, new Inode()).unreadablePosition = position;
@@ -236,7 +242,7 @@ public final class SimulatedDisk implements Disk {
     @Override
     public synchronized void read(String name, long position, ByteBuffer into) throws IOException {
         long unreadable = existing(name).unreadablePosition;
-        if (position <= unreadable && unreadable < position + into.remaining()) {
+        if (readsFail || position <= unreadable && unreadable < position + into.remaining()) {
             throw new IOException("Input/output error");
         }
         Contents contents = existing(name).cached;

@@ -109,6 +109,27 @@ class DamageTest {
         workload.crashAndCheck();
     }
 
+    @ParameterizedTest(name = "its table of contents is lost: {0}")
+    @ValueSource(booleans = {false, true})
+    void aDamagedFileStaysUntilItIsMendedAndARestartRemembersWhy(boolean losesTable) throws IOException {
+        produce(90);
+        String segment = workload.files(".log").get(1);
+        workload.disk().flipBit(segment, 3000);
+        if (losesTable) {
+            workload.disk().delete(segment + ".contents");
+        }
+        workload.running().runFor(120_000);
+        assertThat(workload.disk().list()).containsKeys(segment, segment + ".damaged");
+
+        workload.reopen(workload.disk().copy(), true);
+        workload.running().runFor(2_000);
+        assertThat(workload.running().damage.stream().distinct()).hasSize(1);
+
+        workload.mendReportedDamage();
+        assertThat(workload.disk().list().keySet()).noneMatch(name -> name.startsWith(segment));
+        workload.crashAndCheck();
+    }
+
     @Test
     void aLostIndexIsRebuiltWithoutHelpFromOtherReplicas() throws IOException {
         workload.produceMix(400);

@@ -1,0 +1,81 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.simulator.SimulatedNode;
+
+/** Reads fail for ten seconds and then work again. No byte on any disk has changed. */
+class PassingReadErrorTest extends OneJournalStory {
+    private static void failReadsAt(SimulatedNode node, long position) {
+        node.damageDisk(disk -> {
+            disk.list().keySet().stream()
+                    .filter(name -> name.endsWith(".log"))
+                    .forEach(name -> disk.breakSector(name, position));
+            return position < 0 ? "reads work again" : "reads fail";
+        });
+    }
+
+    @Test
+    void nothingIsLostWhenStorageThatAllThreeReplicasShareFailsReadsForAWhile() {
+        var written = orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+
+        List.of(a, b, c).forEach(node -> failReadsAt(node, 4000));
+        var _ = orders.readVia(a, 0, 1 << 20);
+        cluster.runFor(ofSeconds(10));
+        List.of(a, b, c).forEach(node -> failReadsAt(node, -1));
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void nothingIsLostWhenTheIndexAndTheTablesOfContentsCannotBeReadEither() {
+        var written = orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+
+        List.of(a, b, c).forEach(node -> node.failReads(true));
+        var _ = orders.readVia(a, 0, 1 << 20);
+        cluster.runFor(ofSeconds(30));
+        List.of(a, b, c).forEach(node -> node.failReads(false));
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void nothingIsLostIfTheNodesAreRestartedBeforeTheyHaveReadTheirFilesAgain() {
+        var written = orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+
+        List.of(a, b, c).forEach(node -> node.failReads(true));
+        var _ = orders.readVia(a, 0, 1 << 20);
+        cluster.runFor(ofSeconds(30));
+        List.of(a, b, c).forEach(SimulatedNode::kill);
+        cluster.healAndSettle();
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void theOnlyCopyIsNotThrownAwayWhenReadsOfItFailForAWhile() {
+        var written = orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+        b.wipeDisk();
+        c.wipeDisk();
+
+        failReadsAt(a, 4000);
+        var _ = orders.readVia(a, 0, 1 << 20);
+        cluster.runFor(ofSeconds(10));
+        failReadsAt(a, -1);
+        b.start();
+        c.start();
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(a.statusOf(orders).waitingFor()).isEmpty();
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+}
