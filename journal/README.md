@@ -172,3 +172,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [outdated-table-of-contents](outdated-table-of-contents.md): a partition served another journal's batches
 - [stepping-over-damage](stepping-over-damage.md): stepping over one damaged message could take hours
 - [descriptors-of-tables](descriptors-of-tables.md): a descriptor leaked for each data file
+- [copies-on-one-host](copies-on-one-host.md): all three copies could lie on one machine
+- [rebuilding-on-a-full-node](rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced

@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import quire.http.ClusterReport;
 import quire.http.NodeReport;
+import quire.model.JournalRow;
 
 @Command(
         name = "health",
@@ -46,6 +47,16 @@ final class HealthCommand implements Callable<Integer> {
                                         cluster.topics(),
                                         cluster.partitions()));
         cluster.problems().forEach(problem -> text.append("\n  - ").append(problem));
+        long hosts = cluster.nodes().stream()
+                .map(node -> node.address().replaceFirst(":\\d+$", ""))
+                .distinct()
+                .count();
+        boolean isLocal =
+                cluster.nodes().stream().allMatch(node -> node.address().matches("(127\\.|localhost:).*"));
+        if (cluster.current() && hosts < JournalRow.COPIES && !isLocal) {
+            text.append(
+                    "\n  - warning: the nodes are on fewer than three hosts, so one host has several copies of each journal");
+        }
         for (ClusterReport.Node node : cluster.nodes()) {
             if (node.report() instanceof NodeReport report) {
                 report.warnings()

@@ -64,6 +64,11 @@ public record NodeInfo(Member member, Address address, String rack, Liveness liv
         return liveness == Liveness.LIVE && duty == Duty.NORMAL;
     }
 
+    /** As far as their addresses show. */
+    public boolean sharesHostWith(NodeInfo other) {
+        return address.host().equalsIgnoreCase(other.address.host());
+    }
+
     public NodeInfo with(Liveness newLiveness) {
         return new NodeInfo(member, address, rack, newLiveness, duty);
     }

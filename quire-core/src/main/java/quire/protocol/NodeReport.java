@@ -15,6 +15,8 @@ import quire.model.ByteWriter;
  * @param holed the journals of which it knows its replica to be damaged
  * @param awaitsHandoffs whether a move into one of its quiet journals is unfinished
  * @param backlogBytes what it has read for consumers that are behind, since its last report
+ * @param isFull whether its disk takes no more messages
+ * @param copiedBytes what it has copied from other replicas, since it started
  */
 public record NodeReport(
         List<Load> loads,
@@ -24,7 +26,9 @@ public record NodeReport(
         boolean hasRoom,
         List<Integer> holed,
         boolean awaitsHandoffs,
-        long backlogBytes) {
+        long backlogBytes,
+        boolean isFull,
+        long copiedBytes) {
     /**
      * One journal's writes. A write's cost is its bytes, and a fixed amount for being a request.
      *
@@ -133,7 +137,9 @@ public record NodeReport(
                 .bool(hasRoom)
                 .list(holed, (item, o) -> o.int32(item))
                 .bool(awaitsHandoffs)
-                .int64(backlogBytes);
+                .int64(backlogBytes)
+                .bool(isFull)
+                .int64(copiedBytes);
     }
 
     static NodeReport read(ByteReader in) {
@@ -144,6 +150,8 @@ public record NodeReport(
                 in.int32(),
                 in.bool(),
                 in.list(ByteReader::int32),
+                in.bool(),
+                in.int64(),
                 in.bool(),
                 in.int64());
     }

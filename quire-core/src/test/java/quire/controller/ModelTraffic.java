@@ -182,7 +182,9 @@ final class ModelTraffic {
                                 true,
                                 List.of(),
                                 false,
-                                replaying.contains(node.id()) ? 20_000_000 : 0));
+                                replaying.contains(node.id()) ? 20_000_000 : 0,
+                                false,
+                                0));
             }
         }
         return reports;

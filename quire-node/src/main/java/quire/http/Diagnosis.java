@@ -60,6 +60,7 @@ final class Diagnosis {
         checkMoves(journals);
         nodes.forEach(this::checkNode);
         checkCopies(journals);
+        checkHosts(journals);
         return new ClusterReport(
                 !grave.isEmpty() ? Health.UNAVAILABLE : lesser.isEmpty() ? Health.HEALTHY : Health.DEGRADED,
                 Stream.concat(grave.stream(), lesser.stream()).toList(),
@@ -229,6 +230,25 @@ final class Diagnosis {
         if (!thin.isEmpty()) {
             lesser.add("only two copies of " + named(thin) + " are in sync");
         }
+    }
+
+    private void checkHosts(List<Journal> journals) {
+        long possible = Math.min(
+                JournalRow.COPIES,
+                hostsOf(survey.topology().nodes().keySet().stream().filter(survey.topology()::takesWork)));
+        List<Journal> bunched = journals.stream()
+                .filter(journal -> journal.health() == Health.HEALTHY && hostsOf(journal.inSync().stream()) < possible)
+                .toList();
+        if (!bunched.isEmpty()) {
+            lesser.add("copies of " + named(bunched) + " share a host, until another with room has taken one");
+        }
+    }
+
+    private long hostsOf(Stream<Integer> nodes) {
+        return nodes.flatMap(id -> Stream.ofNullable(survey.addresses().get(id)))
+                .map(address -> address.host().toLowerCase(Locale.ROOT))
+                .distinct()
+                .count();
     }
 
     private static String named(List<Journal> journals) {

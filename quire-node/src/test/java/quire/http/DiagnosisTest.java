@@ -6,6 +6,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.StuckMove;
 import quire.http.ClusterReport.Health;
+import quire.model.Address;
 import quire.model.Catalog;
 
 class DiagnosisTest {
@@ -99,5 +100,16 @@ class DiagnosisTest {
 
         assertThat(report.current()).isFalse();
         assertThat(report.health()).isEqualTo(ClusterReport.Health.DEGRADED);
+    }
+
+    @Test
+    void copiesThatShareAHostAreAProblemIfThereIsAnother() {
+        Survey survey = new Scene(4).journal(1, 2, 3).journal(2, 3, 4).survey();
+        survey.addresses().put(2, new Address("host1", 9096));
+
+        assertThat(Diagnosis.of(survey, new Catalog(), 3).problems())
+                .singleElement()
+                .asString()
+                .startsWith("copies of journal 0 (0 partitions) share a host");
     }
 }

@@ -36,6 +36,7 @@ final class Invariants {
     private final World world;
     private final List<JournalHistory> journals = new ArrayList<>();
     private final Map<Integer, Long> diskIds = new HashMap<>();
+    private final Set<Member> startedEmpty = new HashSet<>();
     private final Set<Integer> drained = new HashSet<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final Set<SimulatedPartition> moved = new LinkedHashSet<>();
@@ -104,7 +105,7 @@ final class Invariants {
         for (NodeInfo node : after.nodes().values()) {
             if (drained.remove(node.id())
                     && node.duty() != NodeInfo.Duty.DECOMMISSION
-                    && !cluster.node(node.id()).hasBadDisk()
+                    && !startedEmpty.contains(node.member())
                     && !cluster.consensus.hasLostCommits()) {
                 throw world.violation("node %d was decommissioned, and has come back as %s", node.id(), node.duty());
             }
@@ -180,6 +181,9 @@ final class Invariants {
             if (!history.isHeldBy(process.store.existing(row.id()))) {
                 throw world.violation("%s lost committed entries of journal %d in a crash", process.node, row.id());
             }
+        }
+        if (process.store.clusterId() == 0) {
+            startedEmpty.add(process.member);
         }
         Long lastDiskId = diskIds.put(process.node.id(), process.member.disk());
         if (lastDiskId != null && lastDiskId != process.member.disk() && !process.node.hasBadDisk()) {

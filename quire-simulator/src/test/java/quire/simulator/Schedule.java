@@ -87,6 +87,9 @@ final class Schedule {
             new ShuttlePhase(cluster, moves).run();
             recover(clients);
         }
+        if (world.chance(0.03)) {
+            fillDisksForLong();
+        }
         do {
             whileMoving(() -> nemesis.rage(world.between(3 * World.SECOND, 20 * World.SECOND)));
             recover(clients);
@@ -126,6 +129,15 @@ final class Schedule {
         nemesis.rage(world.between(3 * World.SECOND, 10 * World.SECOND));
         skew.stop();
         recover(clients);
+    }
+
+    /** Until the controller has begun to replace their replicas, so that the faults find those moves under way. */
+    private void fillDisksForLong() {
+        world.note(() -> "PHASE full nodes");
+        for (int nodes = world.random.nextInt(1, 3); nodes > 0; nodes--) {
+            Fault.FULL_DISK.strike(cluster, world.oneOf(cluster.nodes()));
+        }
+        world.runFor(world.between(60 * World.SECOND, 64 * World.SECOND));
     }
 
     private void whileMoving(Runnable phase) {

@@ -85,7 +85,9 @@ final class HeartbeatResponder {
                 space == Store.Space.ENOUGH,
                 holed,
                 awaitsHandoffs,
-                backlogBytes.getAsLong());
+                backlogBytes.getAsLong(),
+                space == Store.Space.FULL,
+                telemetry.copiedBytes);
         messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report));
     }
 }

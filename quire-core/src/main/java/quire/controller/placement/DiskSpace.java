@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
@@ -20,12 +21,16 @@ final class DiskSpace {
     /** Also after each move, since the space that it frees takes a while to show. */
     private static final int PATIENCE_SECONDS = 20;
 
+    /** Retention and ordinary relief get their chance first, since they copy less. */
+    private static final int FULL_PATIENCE_SECONDS = 60;
+
     private static final double CLEARLY_LESS = 0.8;
 
     record Relief(JournalRow row, NodeInfo source, NodeInfo target) {}
 
     private final Set<Integer> cramped = new HashSet<>();
     private final Int2IntOpenHashMap secondsCramped = new Int2IntOpenHashMap();
+    private final Int2IntOpenHashMap secondsFull = new Int2IntOpenHashMap();
     private final Int2LongOpenHashMap journalBytes = new Int2LongOpenHashMap();
 
     void reportRoom(int node, boolean hasRoom) {
@@ -37,6 +42,28 @@ final class DiskSpace {
         }
     }
 
+    void reportFull(int node, boolean isFull) {
+        if (isFull) {
+            secondsFull.putIfAbsent(node, 0);
+        } else {
+            secondsFull.remove(node);
+        }
+    }
+
+    /** Called once a second. */
+    void tick() {
+        secondsFull.replaceAll((_, seconds) -> seconds + 1);
+    }
+
+    boolean isFull(int node) {
+        return secondsFull.containsKey(node);
+    }
+
+    /** Its replicas take no messages, so they are no copies to count on, however little it holds. */
+    boolean staysFull(int node) {
+        return secondsFull.get(node) > FULL_PATIENCE_SECONDS;
+    }
+
     void reportSize(int journal, long retainedBytes) {
         journalBytes.put(journal, retainedBytes);
     }
@@ -46,7 +73,7 @@ final class DiskSpace {
     }
 
     /** Called once a second. The caller is to begin the move. */
-    Optional<Relief> nextRelief(Topology topology, List<NodeInfo> candidates) {
+    Optional<Relief> nextRelief(Topology topology, List<NodeInfo> candidates, Predicate<NodeInfo> mayTake) {
         cramped.forEach(node -> secondsCramped.addTo(node, 1));
         topology.journals().forEach(row -> secondsCramped.remove(row.leaving()));
         List<NodeInfo> sources = candidates.stream()
@@ -59,7 +86,7 @@ final class DiskSpace {
         topology.journals()
                 .forEach(row -> row.replicasBut(row.leaving()).forEach(node -> stored.addTo(node, sizeOf(row))));
         List<NodeInfo> targets = candidates.stream()
-                .filter(node -> hasRoom(node.id()))
+                .filter(mayTake)
                 .sorted(Comparator.comparingLong(node -> stored.get(node.id())))
                 .toList();
         return sources.stream()

@@ -3,11 +3,14 @@ package quire.controller.placement;
 import it.unimi.dsi.fastutil.ints.Int2DoubleOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
@@ -19,7 +22,7 @@ import quire.model.Topology;
  *
  * <p>The leaders stand in a ring in which racks alternate. Each takes the two after it, then the two before it, and so on
  * outwards. So the nodes that follow it are those that it follows, few sets of three nodes share a journal, and every node
- * follows as much as any other. Racks come first, and a node outside the ring helps out only where none inside can.
+ * follows as much as any other. Hosts and racks come first, and a node outside the ring helps out only where none inside can.
  */
 final class FollowerRing {
     private static final double ROUNDING = 1e-6;
@@ -68,7 +71,7 @@ final class FollowerRing {
             List<Integer> ids = chosen.stream().map(NodeInfo::id).toList();
             NodeInfo follower = workers.stream()
                     .filter(node -> !chosen.contains(node))
-                    .min(Comparator.comparingLong((NodeInfo node) -> ReplicaPlacer.sharingRack(node, ids, topology))
+                    .min(Comparator.comparingLong((NodeInfo node) -> ReplicaPlacer.crowding(node, ids, topology))
                             .thenComparingDouble(node -> excess(node, journals))
                             .thenComparing(node -> setsOf(leader).stream().anyMatch(set -> set.contains(node)))
                             .thenComparingInt(node -> distance(leader, node, direction)))
@@ -89,18 +92,30 @@ final class FollowerRing {
                 : places.size();
     }
 
-    /** Spaces each rack's nodes evenly. */
+    /** Spaces each rack's nodes evenly, and each host's within its rack. */
     private static List<NodeInfo> alternatingRacks(List<NodeInfo> nodes) {
+        return interleave(
+                nodes.stream()
+                        .collect(Collectors.groupingBy(NodeInfo::rack, TreeMap::new, Collectors.toList()))
+                        .values()
+                        .stream()
+                        .map(rack -> interleave(rack.stream()
+                                .collect(Collectors.groupingBy(
+                                        node -> node.address().host(), LinkedHashMap::new, Collectors.toList()))
+                                .values()))
+                        .toList());
+    }
+
+    private static List<NodeInfo> interleave(Collection<List<NodeInfo>> groups) {
         Int2DoubleOpenHashMap angles = new Int2DoubleOpenHashMap();
-        for (List<NodeInfo> rack :
-                nodes.stream().collect(Collectors.groupingBy(NodeInfo::rack)).values()) {
-            for (int index = 0; index < rack.size(); index++) {
-                angles.put(rack.get(index).id(), (index + 0.5) / rack.size());
+        for (List<NodeInfo> group : groups) {
+            for (int index = 0; index < group.size(); index++) {
+                angles.put(group.get(index).id(), (index + 0.5) / group.size());
             }
         }
-        return nodes.stream()
-                .sorted(Comparator.comparingDouble((NodeInfo node) -> angles.get(node.id()))
-                        .thenComparing(NodeInfo::rack))
+        return groups.stream()
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingDouble(node -> angles.get(node.id())))
                 .toList();
     }
 }

@@ -4,29 +4,25 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
 import quire.controller.membership.FailureDetector;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
-import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.protocol.ControlMessage.Yield;
 
 /**
- * Moves replicas off nodes that are gone, being decommissioned or short of space, and onto those that hold too few. A move adds the new replica first,
+ * Moves replicas off nodes that are gone, being decommissioned or short of space, off hosts that have two copies,
+ * and onto nodes that hold too few. A move adds the new replica first,
  * and lives in the journal's row, so any later controller can finish it.
  */
 final class ReplicaMover {
@@ -39,8 +35,9 @@ final class ReplicaMover {
     private final FailureDetector detector;
     private final JournalPool pool;
     private final DiskSpace space;
+    private final MoveTargets targets;
     private final ToDoubleFunction<JournalRow> weights;
-    private final Map<Integer, List<Integer>> damagedByNode = new HashMap<>();
+    private final MoveFinisher finisher;
 
     /** The nodes that are taking over the share of one that has gone. */
     private final Set<Integer> successors = new HashSet<>();
@@ -49,24 +46,36 @@ final class ReplicaMover {
         this.detector = detector;
         this.pool = pool;
         this.space = space;
+        this.targets = new MoveTargets(space);
+        this.finisher = new MoveFinisher(detector, targets);
         this.weights = weights;
     }
 
     /** @param damaged the journals of which it knows its replica to have holes */
     void report(int node, List<Integer> damaged) {
-        damagedByNode.put(node, damaged);
+        finisher.reportDamage(node, damaged);
     }
 
-    /** Returns the leaders that must step aside before their replicas can go. */
+    void reportCopied(int node, long bytes) {
+        targets.reportCopied(node, bytes);
+    }
+
+    /** Called once a second. Returns the leaders that must step aside before their replicas can go. */
     List<Yield> advance(PendingCommit pending) {
+        space.tick();
+        targets.review(pending.journals(), pending.nodes());
+        List<NodeInfo> trusted =
+                pending.nodes().stream().filter(detector::isTrusted).toList();
         List<Yield> yields = new ArrayList<>();
         Int2IntOpenHashMap arriving = new Int2IntOpenHashMap();
         for (JournalRow row : pending.journals()) {
-            if (row.isMoving() && !conclude(row, pending, yields)) {
+            if (row.isMoving()
+                    && !finisher.callOffIfStuck(row, pending, trusted)
+                    && !finisher.conclude(row, pending, yields)) {
                 arriving.addTo(row.newcomer(), 1);
             }
         }
-        begin(pending, arriving);
+        begin(pending, trusted, arriving);
         for (NodeInfo node : pending.nodes()) {
             boolean retired = node.duty() == NodeInfo.Duty.DECOMMISSION && !node.isRunning();
             if (retired
@@ -78,64 +87,9 @@ final class ReplicaMover {
         return yields;
     }
 
-    /** Takes a move its next step, and returns whether that ended it. */
-    private boolean conclude(JournalRow row, PendingCommit pending, List<Yield> yields) {
-        int newcomer = row.newcomer();
-        Topology topology = pending.topology();
-        List<Integer> inSync = topology.inSyncNodes(row);
-        if (mustLeave(topology.node(newcomer)) && drop(newcomer, row, pending)) {
-            return true;
-        }
-        if (!inSync.contains(newcomer)) {
-            return false;
-        }
-        if (row.leader() == row.leaving()) {
-            // One that takes no work would only hand the journal straight back.
-            Stream.concat(Stream.of(newcomer), inSync.stream())
-                    .filter(id -> id != row.leader() && (topology.takesWork(id) || !topology.takesWork(row.leader())))
-                    .findFirst()
-                    .ifPresent(successor -> yields.add(new Yield(row.id(), row.epoch(), successor)));
-            return false;
-        }
-        return drop(row.leaving(), row, pending);
-    }
-
-    /** Returns false if the journal can't do without that replica yet. */
-    private boolean drop(int node, JournalRow row, PendingCommit pending) {
-        List<Member> members =
-                row.inSync().stream().filter(member -> member.node() != node).toList();
-        if (row.leader() == node
-                || members.stream().filter(pending.topology()::isRunning).count() < JournalRow.MIN_COPIES
-                || isNeededForRepair(node, row, pending.topology())) {
-            return false;
-        }
-        // A new epoch, or the leader would go on counting on this replica's old copy if the node were given it again.
-        JournalRow rest = row.withLeader(row.leader())
-                .withReplicas(row.replicasBut(node), JournalRow.NOBODY)
-                .withInSync(members);
-        pending.put(node == row.preferredLeader() && row.hasLeader() ? rest.withPreferredLeader(row.leader()) : rest);
-        return true;
-    }
-
-    /** While a replica that stays has holes, only one that is no whole copy either may go, and only if two whole remain. */
-    private boolean isNeededForRepair(int node, JournalRow row, Topology topology) {
-        List<Integer> inSync = topology.inSyncNodes(row);
-        List<Integer> whole = inSync.stream().filter(id -> isWhole(id, row)).toList();
-        boolean holesStay = inSync.stream().anyMatch(id -> id != node && !whole.contains(id));
-        return holesStay && (whole.contains(node) || whole.size() < JournalRow.MIN_COPIES);
-    }
-
-    /** A new controller doesn't know until the node has answered it. */
-    private boolean isWhole(int node, JournalRow row) {
-        List<Integer> damaged = damagedByNode.get(node);
-        return damaged != null && !damaged.contains(row.id());
-    }
-
-    private void begin(PendingCommit pending, Int2IntOpenHashMap arriving) {
+    private void begin(PendingCommit pending, List<NodeInfo> trusted, Int2IntOpenHashMap arriving) {
         ReplicaPlacer placer =
                 new ReplicaPlacer(pending.topology(), pool.layout().width());
-        List<NodeInfo> trusted =
-                pending.nodes().stream().filter(detector::isTrusted).toList();
         for (JournalKind kind : BY_URGENCY) {
             for (JournalRow row : pending.journals()) {
                 if (row.kind() == kind && !row.isMoving() && row.hasLeader()) {
@@ -143,6 +97,8 @@ final class ReplicaMover {
                 }
             }
         }
+        relieveFullNodes(pending, trusted, placer, arriving);
+        spreadOverHosts(pending, trusted, placer, arriving);
         // More nodes may be on their way, and those that have come may need nothing once they have their own journals.
         if (pool.isShort(pending.topology())) {
             return;
@@ -154,7 +110,7 @@ final class ReplicaMover {
         successors.retainAll(arriving.keySet());
         // Elsewhere counts are kept even, which would bring the replica back.
         if (pool.layout().followsNodes()) {
-            space.nextRelief(pending.topology(), trusted)
+            space.nextRelief(pending.topology(), trusted, targets::isFit)
                     .ifPresent(relief -> start(relief.row(), relief.source(), relief.target(), pending, placer));
         }
     }
@@ -172,7 +128,7 @@ final class ReplicaMover {
 
     /** Copying tenants' history for balance's sake is slower than waiting for it to expire, so it is the last resort. */
     private boolean mayTake(NodeInfo node, JournalKind kind) {
-        return space.hasRoom(node.id())
+        return targets.isFit(node)
                 && (kind == JournalKind.GROUPS || !pool.layout().followsNodes() || successors.contains(node.id()));
     }
 
@@ -185,19 +141,80 @@ final class ReplicaMover {
         // One that is down first, since it leaves the journal a copy short.
         List<NodeInfo> sources = row.replicas().stream()
                 .map(pending.topology()::node)
-                .filter(this::mustLeave)
+                .filter(finisher::mustLeave)
                 .sorted(Comparator.comparing(NodeInfo::isRunning))
                 .toList();
         for (NodeInfo source : sources) {
-            List<Integer> staying = row.replicasBut(source.id());
-            Optional<NodeInfo> target = placer.bestBeside(staying, row.kind(), trusted)
-                    .filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
-            if (target.isPresent()) {
-                start(row, source, target.get(), pending, placer);
-                arriving.addTo(target.get().id(), 1);
+            if (moveToBest(row, source, targets.forRebuilding(row, trusted), pending, placer, arriving)) {
                 return;
             }
         }
+    }
+
+    /** A few replicas at a time, since the node may soon have room again. */
+    private void relieveFullNodes(
+            PendingCommit pending, List<NodeInfo> trusted, ReplicaPlacer placer, Int2IntOpenHashMap arriving) {
+        List<NodeInfo> fit = trusted.stream().filter(targets::isFit).toList();
+        for (NodeInfo source : pending.nodes()) {
+            if (source.isRunning() && space.staysFull(source.id())) {
+                List<JournalRow> held = pending.journals().stream()
+                        .filter(row -> row.replicas().contains(source.id()))
+                        .toList();
+                long leaving = held.stream()
+                        .filter(row -> row.leaving() == source.id())
+                        .count();
+                for (JournalRow row : held) {
+                    if (leaving < MOVES_PER_NODE
+                            && row.hasLeader()
+                            && !row.isMoving()
+                            && moveToBest(row, source, fit, pending, placer, arriving)) {
+                        leaving++;
+                    }
+                }
+            }
+        }
+    }
+
+    /** Journals that were made or rebuilt while hosts were missing get their own once there are enough. */
+    private void spreadOverHosts(
+            PendingCommit pending, List<NodeInfo> trusted, ReplicaPlacer placer, Int2IntOpenHashMap arriving) {
+        Topology topology = pending.topology();
+        List<NodeInfo> fit = trusted.stream().filter(targets::hasLongHadRoom).toList();
+        for (JournalRow row : pending.journals()) {
+            if (row.hasLeader() && !row.isMoving() && topology.inSyncNodes(row).size() == JournalRow.COPIES) {
+                List<NodeInfo> holders =
+                        row.replicas().stream().map(topology::node).toList();
+                placer.mostCrowded(row)
+                        .ifPresent(source -> moveToBest(
+                                row,
+                                source,
+                                fit.stream()
+                                        .filter(node -> holders.stream().noneMatch(node::sharesHostWith))
+                                        .toList(),
+                                pending,
+                                placer,
+                                arriving));
+            }
+        }
+    }
+
+    /** Returns false if there is no candidate, or the best is busy. */
+    private boolean moveToBest(
+            JournalRow row,
+            NodeInfo source,
+            List<NodeInfo> candidates,
+            PendingCommit pending,
+            ReplicaPlacer placer,
+            Int2IntOpenHashMap arriving) {
+        List<NodeInfo> others =
+                candidates.stream().filter(node -> node.id() != source.id()).toList();
+        Optional<NodeInfo> target = placer.bestBeside(row.replicasBut(source.id()), row.kind(), others)
+                .filter(node -> arriving.get(node.id()) < MOVES_PER_NODE);
+        target.ifPresent(node -> {
+            start(row, source, node, pending, placer);
+            arriving.addTo(node.id(), 1);
+        });
+        return target.isPresent();
     }
 
     private void evenCounts(
@@ -236,7 +253,7 @@ final class ReplicaMover {
                 row.id(),
                 Math.round(10 * weights.applyAsDouble(row)) / 10.0,
                 source.id(),
-                mustLeave(source)
+                finisher.mustLeave(source)
                         ? "is gone or going"
                         : !space.hasRoom(source.id())
                                 ? "is short of space"
@@ -246,9 +263,5 @@ final class ReplicaMover {
         JournalRow moving = row.withMove(source.id(), target.id());
         placer.replace(row, moving);
         pending.put(moving);
-    }
-
-    private boolean mustLeave(@Nullable NodeInfo node) {
-        return node == null || node.duty() == NodeInfo.Duty.DECOMMISSION || detector.isGoneForGood(node);
     }
 }

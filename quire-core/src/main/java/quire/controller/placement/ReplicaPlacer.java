@@ -15,7 +15,7 @@ import quire.model.NodeInfo;
 import quire.model.Topology;
 
 /**
- * Chooses nodes for single replicas: across racks, and on those that hold the fewest of the journal's kind. Where the width
+ * Chooses nodes for single replicas: across hosts and racks, and on those that hold the fewest of the journal's kind. Where the width
  * is limited it favours the nodes that follow the leader already, and elsewhere those that have least to do with it.
  */
 public final class ReplicaPlacer {
@@ -76,7 +76,7 @@ public final class ReplicaPlacer {
         double loyalty = kind == JournalKind.GROUPS ? 0.5 : LOYALTY;
         return candidates.stream()
                 .filter(node -> !others.contains(node.id()))
-                .min(Comparator.comparingLong((NodeInfo node) -> sharingRack(node, others, topology))
+                .min(Comparator.comparingLong((NodeInfo node) -> crowding(node, others, topology))
                         .thenComparingDouble(node -> replicasOn(node.id(), kind)
                                 - (narrow && follows(node.id(), others.getFirst()) ? loyalty : 0))
                         .thenComparingInt(node -> replicas.get(node.id()))
@@ -100,24 +100,36 @@ public final class ReplicaPlacer {
                 : 2 * fed + shared.sum();
     }
 
-    /** Whether the target has no replica of the journal, and its taking the source's would not bunch them in a rack. */
+    /** Whether the target has no replica of the journal, and its taking the source's would not bunch them on a host or in a rack. */
     public static boolean mayMove(JournalRow row, NodeInfo source, NodeInfo target, Topology topology) {
         return !row.replicas().contains(target.id()) && bunching(row, source, target, topology) <= 0;
     }
 
-    /** How many more of the journal's other replicas are in the target's rack than in the source's. */
+    /** How much more crowded the target would be than the source is. */
     static long bunching(JournalRow row, NodeInfo source, NodeInfo target, Topology topology) {
         List<Integer> staying = row.replicasBut(source.id());
-        return sharingRack(target, staying, topology) - sharingRack(source, staying, topology);
+        return crowding(target, staying, topology) - crowding(source, staying, topology);
     }
 
-    static long sharingRack(NodeInfo node, List<Integer> others, Topology topology) {
-        return node.rack().isEmpty()
-                ? 0
-                : others.stream()
-                        .map(topology::node)
-                        .filter(other -> other != null && other.rack().equals(node.rack()))
-                        .count();
+    /** How much the node would fail together with these others. One on its host counts for more than all in its rack. */
+    static long crowding(NodeInfo node, List<Integer> others, Topology topology) {
+        long crowding = 0;
+        for (int id : others) {
+            if (topology.node(id) instanceof NodeInfo other) {
+                crowding += node.sharesHostWith(other) ? JournalRow.COPIES : 0;
+                crowding += !node.rack().isEmpty() && other.rack().equals(node.rack()) ? 1 : 0;
+            }
+        }
+        return crowding;
+    }
+
+    /** Of the replicas that share a host, the one on the node that holds most. The preferred leader stays. */
+    Optional<NodeInfo> mostCrowded(JournalRow row) {
+        List<NodeInfo> holders = row.replicas().stream().map(topology::node).toList();
+        return holders.stream()
+                .skip(1)
+                .filter(node -> holders.stream().filter(node::sharesHostWith).count() > 1)
+                .max(Comparator.comparingInt(node -> replicasOn(node.id(), row.kind())));
     }
 
     void replace(JournalRow before, JournalRow after) {

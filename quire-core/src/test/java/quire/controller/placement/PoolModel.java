@@ -64,10 +64,18 @@ final class PoolModel {
     }
 
     void addNodes(int count) {
+        addNodes(count, id -> "node" + id);
+    }
+
+    void addNodes(int count, IntFunction<String> hosts) {
         for (int added = 0; added < count; added++) {
             int id = nextNode++;
             pending.put(new NodeInfo(
-                    new Member(id, 1, 1), new Address("node" + id, 9092), racks.apply(id), Liveness.LIVE, Duty.NORMAL));
+                    new Member(id, 1, 1),
+                    new Address(hosts.apply(id), 9092),
+                    racks.apply(id),
+                    Liveness.LIVE,
+                    Duty.NORMAL));
         }
     }
 

@@ -1,0 +1,55 @@
+package quire.controller.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quire.model.JournalRow;
+
+/** Three nodes share each host, and are numbered as an operator would number them. */
+class HostsTest {
+    @ParameterizedTest
+    @CsvSource({"9,0,0", "12,0,0", "30,0,0", "9,0,30", "18,2,0", "18,3,0"})
+    void noJournalIsMadeOrRebuiltWithTwoCopiesOnAHost(int nodes, int racks, int journals) {
+        var model = new PoolModel(PoolLayout.of(journals, 4), node -> racks == 0 ? "" : "rack" + node / 3 % racks);
+        model.addNodes(nodes, HostsTest::hostOf);
+        model.use();
+        assertThat(model.journals()).allMatch(row -> hostsOf(row, model) == 3);
+
+        model.kill(4);
+        model.run(PoolModel.GRACE_SECONDS + 5);
+        model.runUntilStill();
+
+        assertThat(model.copied).isNotEmpty();
+        assertThat(model.journals())
+                .allMatch(row -> hostsOf(row, model) == 3 && !row.replicas().contains(4));
+    }
+
+    @Test
+    void journalsThatWereMadeOnOneHostSpreadWhenOthersJoin() {
+        var model = new PoolModel(PoolLayout.of(0, 4), _ -> "");
+        model.addNodes(3, HostsTest::hostOf);
+        model.use();
+
+        model.addNodes(6, HostsTest::hostOf);
+        model.run(10);
+        model.runUntilStill();
+
+        assertThat(model.journals()).allMatch(row -> hostsOf(row, model) == 3 && !row.isMoving());
+    }
+
+    private static String hostOf(int node) {
+        return "host" + node / 3;
+    }
+
+    private static long hostsOf(JournalRow row, PoolModel model) {
+        return row.replicas().stream()
+                .map(id -> Objects.requireNonNull(model.topology().node(id))
+                        .address()
+                        .host())
+                .distinct()
+                .count();
+    }
+}
