@@ -174,3 +174,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [descriptors-of-tables](descriptors-of-tables.md): a descriptor leaked for each data file
 - [copies-on-one-host](copies-on-one-host.md): all three copies could lie on one machine
 - [rebuilding-on-a-full-node](rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
+- [intact-messages-before-a-hole](intact-messages-before-a-hole.md): an accepted loss sets aside what it can no longer serve
+- [a-rebuild-that-never-ended](a-rebuild-that-never-ended.md): copying outlasts a change of leader, and a slow source

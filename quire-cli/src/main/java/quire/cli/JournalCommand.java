@@ -23,7 +23,8 @@ import quire.model.JournalRow;
             JournalCommand.Describe.class,
             JournalCommand.AcceptLoss.class,
             JournalFilesCommands.Dump.class,
-            JournalFilesCommands.Verify.class
+            JournalFilesCommands.Verify.class,
+            GivenUpCommand.class
         })
 final class JournalCommand {
     @Command(

@@ -73,6 +73,13 @@ public record JournalRow(
         return leader == member.node() && inSync.contains(member);
     }
 
+    /** Whether the leader has all that was committed under an earlier row, having been in sync in that, and run ever since. */
+    public boolean isLedByMemberOf(JournalRow earlier) {
+        return lossEpoch == earlier.lossEpoch
+                && memberOn(leader) instanceof Member member
+                && earlier.inSync.contains(member);
+    }
+
     /** The in-sync member on a node, whichever incarnation that is. */
     public @Nullable Member memberOn(int node) {
         for (Member member : inSync) {

@@ -78,7 +78,7 @@ public record Piece(int number, int epochShift, boolean sealed, List<SealedPiece
     public Piece trimmedTo(SealedPiece remainder) {
         return withHistory(history.stream()
                 .map(row -> row.number() < remainder.number()
-                        ? row.emptied()
+                        ? (remainder.givenUp() && !row.isEmpty() ? row.asGivenUp() : row).emptied()
                         : row.number() == remainder.number() && row.startOffset() <= remainder.startOffset()
                                 ? remainder
                                 : row)

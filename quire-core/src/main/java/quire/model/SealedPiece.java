@@ -10,6 +10,7 @@ package quire.model;
  * @param startEpoch the leader epoch of its first retained message, unless it is empty
  * @param lastEpoch that of the last message before its end
  * @param heldFrom its journal has confirmed that it freed all before this offset
+ * @param givenUp whether its start has moved because of a loss. Its journal then sets aside what it frees.
  */
 public record SealedPiece(
         int number,
@@ -21,7 +22,8 @@ public record SealedPiece(
         long maxTimestamp,
         int startEpoch,
         int lastEpoch,
-        long heldFrom) {
+        long heldFrom,
+        boolean givenUp) {
 
     /** One whose journal holds just what it says. */
     public SealedPiece(
@@ -44,7 +46,8 @@ public record SealedPiece(
                 maxTimestamp,
                 startEpoch,
                 lastEpoch,
-                startOffset);
+                startOffset,
+                false);
     }
 
     public boolean isEmpty() {
@@ -66,7 +69,23 @@ public record SealedPiece(
                 maxTimestamp,
                 epochAtOffset,
                 lastEpoch,
-                heldFrom);
+                heldFrom,
+                givenUp);
+    }
+
+    public SealedPiece asGivenUp() {
+        return new SealedPiece(
+                number,
+                journal,
+                startOffset,
+                endOffset,
+                retainedBytes,
+                oldestMillis,
+                maxTimestamp,
+                startEpoch,
+                lastEpoch,
+                heldFrom,
+                true);
     }
 
     /** The same once its journal has freed all before its start. */
@@ -98,7 +117,8 @@ public record SealedPiece(
                 .int64(maxTimestamp)
                 .int32(startEpoch)
                 .int32(lastEpoch)
-                .int64(heldFrom);
+                .int64(heldFrom)
+                .bool(givenUp);
     }
 
     public static SealedPiece read(ByteReader in) {
@@ -112,6 +132,7 @@ public record SealedPiece(
                 in.int64(),
                 in.int32(),
                 in.int32(),
-                in.int64());
+                in.int64(),
+                in.bool());
     }
 }

@@ -30,6 +30,12 @@ public interface Store {
     void drop(int journal);
 
     /**
+     * Copies what a replica retains of a range into a file for an operator, in the background. The file outlasts the replica,
+     * but not its topic. Returns whether it is durable, or there is nothing to copy; ask again until then.
+     */
+    boolean setAside(int journal, OffsetRange range, String partitionName);
+
+    /**
      * Soon removes from the disk every batch of these partitions that is no longer retained.
      *
      * @param deletions how many topics have ever been deleted

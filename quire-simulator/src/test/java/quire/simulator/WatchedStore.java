@@ -73,6 +73,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public boolean setAside(int journal, OffsetRange range, String partitionName) {
+        return store.setAside(journal, range, partitionName);
+    }
+
+    @Override
     public long diskId() {
         return store.diskId();
     }

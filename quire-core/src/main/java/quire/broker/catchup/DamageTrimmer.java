@@ -9,16 +9,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.replica.Salvage;
 import quire.broker.retention.TrimPoint;
 import quire.broker.scheduling.MaintenanceQueue;
 import quire.model.Catalog;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.SealedPiece;
 import quire.model.Topic;
+import quire.partition.Partition;
 
 /**
  * Gets a leader past damage in the only copy of its journal, once an operator has accepted loss. Until then nobody can
- * copy it, so nothing commits. Offsets have no gaps, so the damaged partition is trimmed to just after the damage.
+ * copy it, so nothing commits. Offsets have no gaps, so the damaged partition is trimmed to just after the damage,
+ * once what lies before it has been set aside.
  */
 public final class DamageTrimmer {
     private static final Logger LOG = LoggerFactory.getLogger(DamageTrimmer.class);
@@ -26,6 +30,7 @@ public final class DamageTrimmer {
     private final LocalJournal journal;
     private final Supplier<@Nullable LeaderLog> currentLog;
     private final Catalog catalog;
+    private final Salvage salvage;
     private final MaintenanceQueue maintenance;
     private final Executor engine;
 
@@ -33,18 +38,21 @@ public final class DamageTrimmer {
             LocalJournal journal,
             Supplier<@Nullable LeaderLog> currentLog,
             Catalog catalog,
+            Salvage salvage,
             MaintenanceQueue maintenance,
             Executor engine) {
         this.journal = journal;
         this.currentLog = currentLog;
         this.catalog = catalog;
+        this.salvage = salvage;
         this.maintenance = maintenance;
         this.engine = engine;
     }
 
     /** The same damage is reported again whenever another replica asks for it. */
     public void onDamaged(OffsetRange damaged) {
-        if (!isCalledFor(damaged)) {
+        var before = new OffsetRange(damaged.partitionId(), 0, damaged.from());
+        if (!isCalledFor(damaged) || !salvage.isSetAside(journal.id(), before)) {
             return;
         }
         TrimPoint point = TrimPoint.at(journal.replica(), damaged.partitionId(), damaged.to());
@@ -77,6 +85,11 @@ public final class DamageTrimmer {
                     topic == null ? "a deleted topic" : topic.name(),
                     topic == null ? "?" : topic.indexOf(id),
                     journal.id());
+            if (journal.replica().state().partition(id) instanceof Partition held
+                    && held.piece().oldestRetained() != null) {
+                SealedPiece last = held.piece().history().getLast().emptied().asGivenUp();
+                log.appendEvenIfClosed(new Payload.TrimHistory(List.of(new Payload.HistoryTrim(id, last))));
+            }
             // One does nothing. Which one depends on a seal that may be among the uncommitted entries.
             log.appendEvenIfClosed(new Payload.Trims(List.of(trim)));
             log.appendEvenIfClosed(new Payload.TrimSealed(List.of(trim)));

@@ -1,5 +1,6 @@
 package quire.broker.catchup;
 
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -18,11 +19,19 @@ public final class RangePuller {
     private static final int RANGES_PER_REQUEST = 256;
     private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
+    private static final int MOST_OVERDUE = 64;
+
+    private record Overdue(WantBatches request, int sourceChoice) {}
+
     private final LocalJournal journal;
     private final NodeMessenger messenger;
     private final BooleanSupplier isDiskBacklogged;
     private final Telemetry telemetry;
     private final LinkedHashSet<OffsetRange> wanted = new LinkedHashSet<>();
+
+    /** Requests since the last useful answer. A source may be slow rather than gone, so their answers still count. */
+    private final ArrayDeque<Overdue> overdue = new ArrayDeque<>();
+
     private @Nullable WantBatches asked;
     private long position;
     private int waitedTicks;
@@ -74,6 +83,7 @@ public final class RangePuller {
 
     /** Returns the bytes stored, or -1 if the answer wasn't awaited or was no help. */
     public int onBatches(SomeBatches answer) {
+        awaitAgainIfOverdue(answer);
         WantBatches request = asked;
         if (request == null || !request.isAnsweredBy(answer)) {
             return -1;
@@ -87,6 +97,7 @@ public final class RangePuller {
             sourceChoice++;
             return -1;
         }
+        overdue.clear();
         answer.remaining().reversed().forEach(wanted::addFirst);
         int bytes = answer.batches().stream()
                 .mapToInt(batch -> batch.bytes().length)
@@ -95,8 +106,22 @@ public final class RangePuller {
         return bytes;
     }
 
+    private void awaitAgainIfOverdue(SomeBatches answer) {
+        for (Overdue late : overdue) {
+            if (late.request().isAnsweredBy(answer)
+                    && !answer.remaining().equals(late.request().ranges())) {
+                asked = late.request();
+                sourceChoice = late.sourceChoice();
+            }
+        }
+    }
+
     public void tick() {
         if (asked != null && ++waitedTicks > PATIENCE_TICKS) {
+            overdue.add(new Overdue(asked, sourceChoice));
+            if (overdue.size() > MOST_OVERDUE) {
+                overdue.remove();
+            }
             asked = null;
             sourceChoice++;
         }

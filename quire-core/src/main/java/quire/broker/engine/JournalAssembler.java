@@ -17,6 +17,7 @@ import quire.broker.journal.RoleSwitch;
 import quire.broker.link.NodeMessenger;
 import quire.broker.move.JournalMoves;
 import quire.broker.replica.LocalJournal;
+import quire.broker.replica.Salvage;
 import quire.broker.retention.LimitCheck;
 import quire.broker.retention.ProducerExpiry;
 import quire.broker.retention.Retention;
@@ -81,7 +82,8 @@ final class JournalAssembler {
         Replica replica = store.replica(row.id());
         var journal = new LocalJournal(config.self(), row, replica, cluster::topology, host::elapsedNanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
-        var moves = new JournalMoves(journal, cluster, messenger, messenger::tellController, onMoved);
+        var salvage = new Salvage(store, cluster.catalog());
+        var moves = new JournalMoves(journal, cluster, salvage, messenger, messenger::tellController, onMoved);
         var roles = new RoleSwitch(
                 journal,
                 messenger,
@@ -91,7 +93,8 @@ final class JournalAssembler {
                 moves::act,
                 scheduler);
         var expiry = new ProducerExpiry(replica, cluster, config.maxProducers());
-        var trimmer = new DamageTrimmer(journal, roles::leaderLog, cluster.catalog(), maintenance, host.engine());
+        var trimmer =
+                new DamageTrimmer(journal, roles::leaderLog, cluster.catalog(), salvage, maintenance, host.engine());
         return new HostedJournal(
                 journal,
                 roles,
@@ -101,6 +104,7 @@ final class JournalAssembler {
                         cluster.catalog(),
                         trimRelay,
                         trimSearches,
+                        salvage,
                         limitCheck,
                         expiry,
                         host.maintenance(),

@@ -14,7 +14,7 @@ import quire.protocol.ReplicationMessage;
 import quire.replication.JournalFollower;
 import quire.replication.Surroundings;
 
-/** This node's time as a follower of one leader: streaming its tail, or copying partitions when too far behind for that. */
+/** This node's time as a follower of one leader and its direct successors: streaming their tail, or copying partitions when too far behind for that. */
 public final class FollowerRole {
     private static final int ROUND_GAP_TICKS = 2 * Ticks.PER_SECOND;
 
@@ -22,8 +22,8 @@ public final class FollowerRole {
     private final Surroundings surroundings;
     private final CatchUpBudget budget;
     private final Supplier<RangePuller> pullers;
-    private final JournalFollower follower;
     private final TrimPollTimer trimPoll = new TrimPollTimer();
+    private JournalFollower follower;
     private @Nullable CatchUp catchUp;
     private int ticksSinceRound = ROUND_GAP_TICKS;
 
@@ -33,9 +33,19 @@ public final class FollowerRole {
         this.surroundings = surroundings;
         this.budget = budget;
         this.pullers = pullers;
-        this.follower = new JournalFollower(journal.row(), journal.replica(), journal.clock(), surroundings);
+        this.follower = beginEpoch();
+    }
+
+    /** Any copying goes on: all that it copies is committed, and the successor has that too. */
+    void followSuccessor() {
+        follower = beginEpoch();
+    }
+
+    private JournalFollower beginEpoch() {
+        var begun = new JournalFollower(journal.row(), journal.replica(), journal.clock(), surroundings);
         // The leader's probe may have come before this node knew of the epoch.
-        follower.describeLog();
+        begun.describeLog();
+        return begun;
     }
 
     boolean isCopying() {

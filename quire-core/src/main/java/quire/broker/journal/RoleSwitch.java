@@ -96,7 +96,11 @@ public final class RoleSwitch {
     void onMetadata(JournalRow newRow) {
         JournalRow before = journal.row();
         journal.update(newRow);
-        if (journal.row().epoch() != before.epoch()) {
+        boolean isNewEpoch = newRow.epoch() != before.epoch();
+        if (isNewEpoch && following != null && isLedElsewhere() && newRow.isLedByMemberOf(before)) {
+            handover.end();
+            following.followSuccessor();
+        } else if (isNewEpoch) {
             leaveRole(isLedElsewhere());
             takeRole();
         } else if (leading != null) {

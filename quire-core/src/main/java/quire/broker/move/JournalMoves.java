@@ -6,6 +6,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.replica.Salvage;
 import quire.model.Batches;
 import quire.model.Catalog;
 import quire.model.ClusterState;
@@ -45,6 +46,7 @@ public final class JournalMoves {
     public JournalMoves(
             LocalJournal journal,
             ClusterState cluster,
+            Salvage salvage,
             Network network,
             Consumer<ToController> toController,
             LongConsumer onMoved) {
@@ -54,7 +56,7 @@ public final class JournalMoves {
         this.sealer = new PieceSealer(journal.replica(), catalog, cluster::bookmark);
         this.source = new HandoffSource(journal, network, onMoved);
         this.continuer = new PieceContinuer(journal, catalog, cluster::bookmark, network);
-        this.repairer = new PieceRepairer(journal, cluster, sealer, source, continuer, toController);
+        this.repairer = new PieceRepairer(journal, cluster, salvage, sealer, source, continuer, toController);
         this.onMoved = onMoved;
         onStateReplaced();
     }

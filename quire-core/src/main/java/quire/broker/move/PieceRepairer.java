@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.replica.Salvage;
 import quire.model.ClusterState;
 import quire.model.Handoff;
 import quire.model.Payload;
@@ -28,6 +29,7 @@ final class PieceRepairer {
 
     private final LocalJournal journal;
     private final ClusterState cluster;
+    private final Salvage salvage;
     private final PieceSealer sealer;
     private final HandoffSource source;
     private final PieceContinuer continuer;
@@ -36,12 +38,14 @@ final class PieceRepairer {
     PieceRepairer(
             LocalJournal journal,
             ClusterState cluster,
+            Salvage salvage,
             PieceSealer sealer,
             HandoffSource source,
             PieceContinuer continuer,
             Consumer<? super PieceReport> toController) {
         this.journal = journal;
         this.cluster = cluster;
+        this.salvage = salvage;
         this.sealer = sealer;
         this.source = source;
         this.continuer = continuer;
@@ -71,7 +75,11 @@ final class PieceRepairer {
         repairs.trims().forEach(this::logLoss);
         append(repairs.trims(), Payload.TrimHistory::new, log);
         append(repairs.unlistings(), Payload.UnlistPieces::new, log);
-        append(repairs.orphans(), Payload.DeletePartitions::new, log);
+        // The others are reported again, and so ordered again.
+        List<Long> setAside = repairs.orphans().stream()
+                .filter(id -> salvage.isSetAside(journal.id(), id))
+                .toList();
+        append(setAside, Payload.DeletePartitions::new, log);
         source.relay(repairs.relays());
         for (List<Handoff> some : chunks(repairs.restarts())) {
             continuer.accept(some, log);
@@ -115,6 +123,6 @@ final class PieceRepairer {
                 held.asSealedPiece(journal.id()),
                 piece.epochShift(),
                 piece.sealed(),
-                piece.sealed() ? List.of() : piece.history());
+                piece.sealed() && !held.isEmpty() ? List.of() : piece.history());
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.replica.Salvage;
 import quire.broker.retention.LimitCheck.Due;
 import quire.model.Catalog;
 import quire.model.Network;
@@ -47,6 +48,7 @@ public final class Retention {
             Catalog catalog,
             Network network,
             TrimSearches searches,
+            Salvage salvage,
             LimitCheck limitCheck,
             ProducerExpiry producerExpiry,
             Executor maintenance,
@@ -61,7 +63,7 @@ public final class Retention {
         this.engine = engine;
         this.schedule = new RetentionSchedule(replica, journal.clock(), catalog);
         this.history = new HistoryTrimmer(journal, catalog, limitCheck);
-        this.sealed = new SealedPieceTrimmer(journal, catalog, network, searches);
+        this.sealed = new SealedPieceTrimmer(journal, catalog, network, searches, salvage);
     }
 
     public RetentionSchedule schedule() {

@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LocalJournal;
+import quire.broker.replica.Salvage;
 import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.Network;
+import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.model.SealedPiece;
@@ -28,12 +30,14 @@ final class SealedPieceTrimmer {
     private final Catalog catalog;
     private final Network network;
     private final TrimSearches searches;
+    private final Salvage salvage;
 
-    SealedPieceTrimmer(LocalJournal journal, Catalog catalog, Network network, TrimSearches searches) {
+    SealedPieceTrimmer(LocalJournal journal, Catalog catalog, Network network, TrimSearches searches, Salvage salvage) {
         this.journal = journal;
         this.catalog = catalog;
         this.network = network;
         this.searches = searches;
+        this.salvage = salvage;
     }
 
     /** It says nothing of a piece that isn't here, since this node may have been deposed before that came. */
@@ -82,6 +86,10 @@ final class SealedPieceTrimmer {
             if (held(listed.partitionId(), row.number()) instanceof Partition piece) {
                 if (!piece.piece().sealed()) {
                     // An accepted loss has undone its seal, which is about to be made again.
+                    continue;
+                }
+                long end = row.isEmpty() ? piece.nextOffset() : row.startOffset();
+                if (row.givenUp() && !salvage.isSetAside(journal.id(), new OffsetRange(piece.id(), 0, end))) {
                     continue;
                 }
                 if (row.isEmpty()) {

@@ -11,6 +11,7 @@ import quire.model.Handoff;
 import quire.model.JournalKind;
 import quire.model.Payload.HistoryTrim;
 import quire.model.Payload.Unlisting;
+import quire.model.PieceIds;
 import quire.model.Route;
 import quire.model.SealedPiece;
 import quire.model.Topology;
@@ -72,6 +73,16 @@ final class RepairPlan {
             routes.add(routeTo(routed, route));
             return false;
         }
+        if (routed != null && isUnwritten(routed) && !knowsAllJournals()) {
+            return false;
+        }
+        if (routed != null && lastBeforeLostEnd(routed, pieces) != null && canJump(routed)) {
+            // This seals the open piece and skips its successor, so that a survivor has to hand over.
+            int journal = routed.journal();
+            routes.add(new Route(
+                    route.partitionId(), route.piece() + 2, journal, journal, route.epochShift() + 1, route.home()));
+            return false;
+        }
         boolean isWhole = routed == null || checkHistory(routed, pieces);
         boolean hasOrphans = dropOrphans(routed, pieces);
         return isWhole && !awaitsSeals && !hasOrphans && knowsAllJournals();
@@ -106,25 +117,51 @@ final class RepairPlan {
         } else if (knowsAllJournals()) {
             PieceRepairs inTarget = repairsIn(route.journal());
             HeldPiece survivor = highest(pieces, route.piece());
-            // An id comes round only when its last piece has been dropped, so what is left then had all expired.
-            if (survivor != null
-                    && pieces.stream()
-                            .noneMatch(piece -> piece.number() < route.piece() && piece.pieceId() == route.pieceId())) {
+            if (survivor != null) {
+                if (survivor.sealed() && lastBeforeLostEnd(survivor, pieces) instanceof HeldPiece shorter) {
+                    survivor = shorter;
+                }
                 repairsIn(survivor.journal()).relays().add(new PieceRepairs.Relay(survivor.number(), route));
             } else {
-                inTarget.restarts().add(restart(route, survivor));
+                inTarget.restarts().add(restart(route));
             }
         }
     }
 
-    private static Handoff restart(Route route, @Nullable HeldPiece survivor) {
-        long end = survivor == null ? 0 : survivor.extent().endOffset();
-        int epoch = survivor == null ? 0 : survivor.extent().lastEpoch();
-        var nothing = new SealedPiece(route.piece() - 1, route.from(), end, end, 0, 0, Long.MIN_VALUE, epoch, epoch);
+    /**
+     * If the partition has lost only its last messages, and they lay before this piece: the piece that holds the last of
+     * the rest. Going on from that leaves no gap, so nothing more has to be given up. Otherwise null.
+     */
+    private static @Nullable HeldPiece lastBeforeLostEnd(HeldPiece last, List<HeldPiece> pieces) {
+        if (!isUnwritten(last)) {
+            return null;
+        }
+        for (SealedPiece listed : last.history().reversed()) {
+            if (!listed.isEmpty()
+                    && find(pieces, listed.journal(), listed.number()) instanceof HeldPiece held
+                    && held.extent().endOffset() > listed.startOffset()) {
+                return held.extent().endOffset() < last.extent().endOffset() ? held : null;
+            }
+        }
+        return null;
+    }
+
+    /** Whether all the partition's messages lie in earlier pieces. A trim of its own would have emptied those. */
+    private static boolean isUnwritten(HeldPiece piece) {
+        return piece.extent().isEmpty() && piece.history().stream().anyMatch(row -> !row.isEmpty());
+    }
+
+    private static boolean canJump(HeldPiece open) {
+        long id = PieceIds.of(0, open.number() + 2);
+        return open.history().stream().noneMatch(row -> PieceIds.of(0, row.number()) == id);
+    }
+
+    private static Handoff restart(Route route) {
+        var nothing = new SealedPiece(route.piece() - 1, route.from(), 0, 0, 0, 0, Long.MIN_VALUE, 0, 0);
         return new Handoff(route, List.of(nothing), -1, List.of());
     }
 
-    /** Offsets have no gaps, so the start moves past the newest hole. Returns whether there is none. */
+    /** Offsets have no gaps, so the start moves past the newest hole, and what lies before it is set aside. Returns whether there is none. */
     private boolean checkHistory(HeldPiece open, List<HeldPiece> pieces) {
         boolean isWhole = true;
         for (SealedPiece listed : open.history().reversed()) {
@@ -139,13 +176,15 @@ final class RepairPlan {
             SealedPiece held =
                     find(pieces, listed.journal(), listed.number()) instanceof HeldPiece piece ? piece.extent() : null;
             if (held == null || held.endOffset() != listed.endOffset() || held.lastEpoch() != listed.lastEpoch()) {
-                repairsIn(open.journal()).trims().add(new HistoryTrim(open.pieceId(), listed.emptied()));
+                repairsIn(open.journal())
+                        .trims()
+                        .add(new HistoryTrim(open.pieceId(), listed.emptied().asGivenUp()));
                 return false;
             }
             if (held.startOffset() > listed.startOffset()) {
                 SealedPiece remainder = listed.cutAt(
                         held.startOffset(), held.retainedBytes(), listed.oldestMillis(), held.startEpoch());
-                repairsIn(open.journal()).trims().add(new HistoryTrim(open.pieceId(), remainder));
+                repairsIn(open.journal()).trims().add(new HistoryTrim(open.pieceId(), remainder.asGivenUp()));
                 return false;
             }
         }

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import quire.model.OffsetRange;
 import quire.storage.Replica;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
@@ -37,6 +38,7 @@ public final class LogStore implements Store {
     private final Housekeeper housekeeper;
     private final SpaceGauge gauge;
     private final TopicEraser eraser;
+    private final GivenUpFiles givenUp;
     private final Supplier<StoreStats> stats;
 
     /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
@@ -61,6 +63,7 @@ public final class LogStore implements Store {
             Housekeeper housekeeper,
             SpaceGauge gauge,
             TopicEraser eraser,
+            GivenUpFiles givenUp,
             Supplier<StoreStats> stats) {
         this.config = config;
         this.disk = disk;
@@ -72,6 +75,7 @@ public final class LogStore implements Store {
         this.housekeeper = housekeeper;
         this.gauge = gauge;
         this.eraser = eraser;
+        this.givenUp = givenUp;
         this.stats = stats;
         log.whenFlushed(this::noteFlush);
     }
@@ -116,6 +120,12 @@ public final class LogStore implements Store {
     @Override
     public void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen) {
         eraser.request(deletions, isDeleted, evenIfSeen);
+        givenUp.erase(isDeleted);
+    }
+
+    @Override
+    public boolean setAside(int journal, OffsetRange range, String partitionName) {
+        return givenUp.request(replicas.replica(journal), range, partitionName);
     }
 
     private void noteFlush() {

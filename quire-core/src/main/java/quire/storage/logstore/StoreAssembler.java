@@ -123,7 +123,9 @@ final class StoreAssembler {
         Reclaimer reclaimer = reclaimer(log, gauge, new SplittableRandom(random.nextLong()));
         TopicEraser eraser = new TopicEraser(
                 disk, files, spares, retired, registry::isLive, log, contents, reclaimer, recovery.listing());
-        Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser);
+        var givenUp = new GivenUpFiles(
+                disk, gauge, config.stepBytes(), recovery.listing().keySet());
+        Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser, givenUp);
         StoredReplicas replicas = new StoredReplicas(log, cache, files, registry, tasks, random, this::reader);
         recovery.tails().forEach(replicas::adopt);
         Checkpointer checkpointer = checkpointer(log, replicas, diskId);
@@ -151,6 +153,7 @@ final class StoreAssembler {
                 housekeeper,
                 gauge,
                 eraser,
+                givenUp,
                 () -> stats(gauge, recoveryMillis));
     }
 
@@ -208,12 +211,14 @@ final class StoreAssembler {
         return files.holding(batch.address()) instanceof DataFile file && contents.isInGap(file, batch.address());
     }
 
-    private Housekeeper housekeeper(LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser) {
+    private Housekeeper housekeeper(
+            LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser, GivenUpFiles givenUp) {
         var rebuild = new IndexRebuild(index, disk, files, registry::isLive, contents);
         var audit = new HoleAudit(index.health(), registry, config, this::reader, this::isInGap);
         var scrubber = new Scrubber(disk, files, index, counters, config);
         List<Housekeeper.Job> jobs = List.of(
                 eraser::step,
+                givenUp::step,
                 _ -> index.step(gauge.roomBytes() / 2),
                 rebuild::step,
                 snapshot -> !rebuild.isBehind() && audit.step(snapshot));

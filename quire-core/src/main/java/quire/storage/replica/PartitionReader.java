@@ -40,13 +40,17 @@ public final class PartitionReader {
     private final RecordReader records;
 
     /** Offsets that should be here and aren't. */
-    private static final class Missing extends IOException {
+    public static final class Missing extends IOException {
         private final transient OffsetRange range;
 
         Missing(int journal, OffsetRange range) {
             super("Offsets %d to %d of partition %d in journal %d can't be read here until they are mended."
                     .formatted(range.from(), range.to() - 1, range.partitionId(), journal));
             this.range = range;
+        }
+
+        public OffsetRange range() {
+            return range;
         }
     }
 

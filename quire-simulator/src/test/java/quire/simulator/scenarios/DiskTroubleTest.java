@@ -174,6 +174,7 @@ class DiskTroubleTest extends OneJournalStory {
         assertThat(orders.produce("paid").awaitAcknowledged()).isEqualTo(100);
         long start = requireNonNull(orders.ledBy(a)).startOffset(orders.id());
         assertThat(start).isBetween(1L, 30L);
+        assertThat(a.filesHolding(written.get((int) start - 2))).anyMatch(name -> name.startsWith("given-up-"));
         assertThat(requireNonNull(orders.ledBy(a)).startEpoch(orders.id())).isEqualTo(epoch);
         assertThat(cluster.await(orders.epochEndVia(a, epoch))).isEqualTo(new EpochEnd(epoch, 100));
         assertThat(cluster.await(orders.readVia(a, start, 1 << 20)))

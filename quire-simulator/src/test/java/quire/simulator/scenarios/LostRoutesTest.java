@@ -124,7 +124,7 @@ class LostRoutesTest extends LossStory {
         loseMetadata(rollBack);
         write("last");
 
-        assertThat(orders.consumeAll()).isEqualTo(hasLeftIt ? List.of("last") : List.of("0", "last"));
+        assertThat(orders.consumeAll()).containsExactly("0", "last");
         assertThat(orders.earlierPieces()).noneMatch(piece -> piece.journal() == added);
     }
 

@@ -1,0 +1,225 @@
+package quire.storage.logstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.model.CommittedBatch;
+import quire.model.OffsetRange;
+import quire.partition.Partition;
+import quire.storage.Replica;
+import quire.storage.disk.Disk;
+import quire.storage.disk.DiskFullException;
+import quire.storage.log.StoreSnapshot;
+import quire.storage.reclaim.SpaceGauge;
+import quire.storage.replica.PartitionReader;
+
+/**
+ * Copies of the intact batches that an accepted loss gives up. Each is a file with a line that names the partition, and
+ * then the batches as clients would fetch them. It stays until an operator deletes it, or its topic is deleted.
+ *
+ * <p>The engine thread asks for copies, and the background thread makes them.
+ */
+final class GivenUpFiles {
+    private static final Logger LOG = LoggerFactory.getLogger(GivenUpFiles.class);
+    private static final String PREFIX = "given-up-";
+    private static final String UNFINISHED = ".part";
+
+    /** A read error may pass, or another replica may mend the damage. */
+    private static final long PATIENCE_MILLIS = 5_000;
+
+    private static final class Copy {
+        final Replica replica;
+        final OffsetRange range;
+        final String partitionName;
+        final long expectedBytes;
+        long offset;
+        long length;
+        long failingSinceMillis = -1;
+        boolean hasAskedForRoom;
+
+        Copy(Replica replica, OffsetRange range, String partitionName, long expectedBytes) {
+            this.replica = replica;
+            this.range = range;
+            this.partitionName = partitionName;
+            this.expectedBytes = expectedBytes;
+            this.offset = range.from();
+        }
+    }
+
+    private final Disk disk;
+    private final SpaceGauge gauge;
+    private final int stepBytes;
+    private final Set<String> files = ConcurrentHashMap.newKeySet();
+    private final Map<String, Copy> copies = new ConcurrentSkipListMap<>();
+    private volatile LongPredicate isDeleted = _ -> false;
+    private volatile boolean isSweepDue = true;
+
+    GivenUpFiles(Disk disk, SpaceGauge gauge, int stepBytes, Set<String> listing) {
+        this.disk = disk;
+        this.gauge = gauge;
+        this.stepBytes = stepBytes;
+        listing.stream().filter(name -> name.matches(PREFIX + "\\d{1,19}-.*")).forEach(files::add);
+    }
+
+    /** See {@code Store.setAside}. */
+    boolean request(Replica replica, OffsetRange wanted, String partitionName) {
+        if (!(replica.state().partition(wanted.partitionId()) instanceof Partition held)) {
+            return true;
+        }
+        long from = Math.max(wanted.from(), replica.startOffset(held.id()));
+        long to = Math.min(wanted.to(), held.nextOffset());
+        if (from >= to || isDeleted.test(held.id())) {
+            return true;
+        }
+        // After a loss the same offsets hold other messages, of a later epoch, and a second loss may give those up too.
+        String name = PREFIX + held.id() + "-" + from + "-" + (to - 1) + "-e" + held.lastEpoch();
+        double share = (double) (to - from) / (held.nextOffset() - held.startOffset());
+        if (!files.contains(name)) {
+            var range = new OffsetRange(held.id(), from, to);
+            copies.putIfAbsent(name, new Copy(replica, range, partitionName, (long) (share * held.retainedBytes())));
+        }
+        return files.contains(name);
+    }
+
+    void erase(LongPredicate ofDeletedTopic) {
+        isDeleted = ofDeletedTopic;
+        isSweepDue = true;
+    }
+
+    /** Returns whether it did anything. */
+    boolean step(StoreSnapshot snapshot) throws IOException {
+        if (isSweepDue) {
+            isSweepDue = false;
+            sweep();
+        }
+        for (var copy : copies.entrySet()) {
+            if (files.contains(copy.getKey())) {
+                copies.remove(copy.getKey());
+            } else if (advance(copy.getKey(), copy.getValue(), snapshot.nowMillis())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void sweep() throws IOException {
+        for (String name : files) {
+            long pieceId = Long.parseUnsignedLong(name.substring(PREFIX.length(), name.indexOf('-', PREFIX.length())));
+            if (name.endsWith(UNFINISHED) || isDeleted.test(pieceId)) {
+                disk.delete(name);
+                disk.syncDirectory();
+                files.remove(name);
+            }
+        }
+    }
+
+    private boolean advance(String name, Copy copy, long nowMillis) throws IOException {
+        try {
+            if (isDeleted.test(copy.range.partitionId())) {
+                abandon(name);
+            } else if (copy.length == 0) {
+                return begin(name, copy);
+            } else if (copy.offset < copy.range.to()) {
+                return copySome(name, copy, nowMillis);
+            } else {
+                finish(name, copy);
+            }
+            return true;
+        } catch (DiskFullException e) {
+            abandon(name);
+            return false;
+        }
+    }
+
+    private boolean begin(String name, Copy copy) throws IOException {
+        if (copy.expectedBytes > gauge.freeBytes() / 2) {
+            if (!copy.hasAskedForRoom) {
+                copy.hasAskedForRoom = true;
+                LOG.warn(
+                        "Messages of {} must be set aside before they are given up, and that waits for {} free bytes on {}",
+                        copy.partitionName,
+                        2 * copy.expectedBytes,
+                        disk);
+            }
+            return false;
+        }
+        disk.create(name + UNFINISHED);
+        append(name, copy, (copy.partitionName + "\n").getBytes(UTF_8));
+        return true;
+    }
+
+    private boolean copySome(String name, Copy copy, long nowMillis) throws IOException {
+        List<CommittedBatch> batches;
+        try {
+            batches = copy.replica.read(
+                    new OffsetRange(copy.range.partitionId(), copy.offset, copy.range.to()), stepBytes);
+        } catch (IOException unreadable) {
+            return stepOver(unreadable, copy, nowMillis);
+        }
+        if (batches.isEmpty()) {
+            // It has been trimmed or dropped meanwhile. Whoever still cares asks for what is left.
+            abandon(name);
+        }
+        for (CommittedBatch batch : batches) {
+            append(name, copy, batch.bytes());
+            copy.offset = batch.endOffset();
+        }
+        copy.failingSinceMillis = -1;
+        return true;
+    }
+
+    private boolean stepOver(IOException unreadable, Copy copy, long nowMillis) {
+        if (copy.failingSinceMillis < 0) {
+            copy.failingSinceMillis = nowMillis;
+        }
+        if (nowMillis - copy.failingSinceMillis < PATIENCE_MILLIS
+                || !(unreadable instanceof PartitionReader.Missing missing)) {
+            return false;
+        }
+        long next = Math.max(copy.offset + 1, missing.range().to());
+        LOG.warn(
+                "Offsets {} to {} of {} are damaged, and can't be set aside",
+                copy.offset,
+                next - 1,
+                copy.partitionName);
+        copy.offset = next;
+        copy.failingSinceMillis = -1;
+        return true;
+    }
+
+    private void append(String name, Copy copy, byte[] bytes) throws IOException {
+        disk.write(name + UNFINISHED, copy.length, ByteBuffer.wrap(bytes));
+        copy.length += bytes.length;
+    }
+
+    private void finish(String name, Copy copy) throws IOException {
+        disk.sync(name + UNFINISHED);
+        disk.rename(name + UNFINISHED, name);
+        disk.syncDirectory();
+        files.add(name);
+        copies.remove(name);
+        // Its topic may have been deleted since the last look.
+        isSweepDue = true;
+        LOG.warn(
+                "Offsets {} to {} of {} are set aside as {} in {}. Read them with `quire journal given-up`, then delete the file.",
+                copy.range.from(),
+                copy.range.to() - 1,
+                copy.partitionName,
+                name,
+                disk);
+    }
+
+    private void abandon(String name) throws IOException {
+        copies.remove(name);
+        disk.delete(name + UNFINISHED);
+    }
+}

@@ -1,0 +1,117 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quire.model.AdminCommand;
+import quire.model.PieceIds;
+import quire.simulator.SimulatedNode;
+
+/** An accepted loss costs a moved partition what was lost, and nothing that healthy disks still hold. */
+class AuditKeepsIntactMessagesTest extends LossStory {
+    AuditKeepsIntactMessagesTest() {
+        super(1);
+    }
+
+    /** Nothing comes after the lost message, so going on from the last one that survives would leave no gap. */
+    @Test
+    void anIdlePartitionWhoseOldJournalLosesOneMessageKeepsTheRest() {
+        List<String> intact = orders.fill(100);
+        Backup backup = backUp(a);
+        write("lost");
+        orders.moveTo(b);
+
+        goBackTo(backup);
+
+        assertThat(orders.consumeAll()).hasSameSizeAs(intact).isEqualTo(intact);
+    }
+
+    @Test
+    void anIdlePartitionWhoseLastStayIsLostKeepsTheEarlierOnes() {
+        List<String> intact = orders.fill(100);
+        orders.moveTo(b);
+        write("lost");
+        orders.moveTo(c);
+
+        goBackTo(nothingOf(b));
+        write("later");
+
+        assertThat(orders.consumeAll()).hasSize(101).startsWith(intact.toArray(String[]::new));
+    }
+
+    @Test
+    void whatLiesBeforeAHoleIsSetAsideUntilItsTopicIsDeleted() {
+        write("intact at home");
+        orders.moveTo(b);
+        write("intact abroad");
+        Backup backup = backUp(b);
+        write("lost");
+        orders.moveTo(c);
+        write("later");
+
+        goBackTo(backup);
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(orders.consumeAll()).containsExactly("later");
+        assertThat(orders.earlierPieces()).isEmpty();
+        cluster.nodes().forEach(SimulatedNode::losePower);
+        cluster.healAndSettle();
+        assertThat(givenUpFilesHolding("intact at home")).isNotEmpty();
+        assertThat(givenUpFilesHolding("intact abroad")).isNotEmpty();
+
+        cluster.administer(new AdminCommand.DeleteTopic(orders.topic().number()));
+        cluster.runFor(ofSeconds(10));
+
+        assertThat(givenUpFilesHolding("intact")).isEmpty();
+    }
+
+    @Test
+    void anEarlierPieceIsKeptWhileThereIsNoRoomToSetItAside() {
+        orders.fill(100);
+        orders.moveTo(b);
+        write("lost");
+        orders.moveTo(c);
+        write("later");
+
+        spoil(nothingOf(b));
+        nodesOf(a).forEach(node -> node.fillDisk(20_000));
+        accept(b);
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(startOffset()).isEqualTo(101);
+        assertThat(cluster.node(row(a).leader()).piecesOf(orders, a)).hasSize(1);
+        cluster.heal();
+        cluster.runUntil(() -> orders.earlierPieces().isEmpty(), ofSeconds(30));
+        assertThat(givenUpFilesHolding("acme.orders-0")).isNotEmpty();
+    }
+
+    private List<String> givenUpFilesHolding(String text) {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.filesHolding(text).stream())
+                .filter(name -> name.startsWith("given-up-"))
+                .toList();
+    }
+
+    /** The piece that had the open one's id was dropped for being empty, which says nothing of the pieces after it. */
+    @Test
+    void aLongDroppedPieceThatComesBackDoesNotCostTheIntactOnesAfterIt() {
+        orders.moveTo(b);
+        Backup longAgo = backUp(b);
+        while (orders.route().piece() < PieceIds.LATER_SLOTS - 2) {
+            orders.moveTo(orders.journal() == b ? c : b);
+            cluster.runFor(ofMillis(50));
+        }
+        orders.moveTo(a);
+        List<String> intact = orders.fill(100);
+        orders.moveTo(c);
+        orders.moveTo(b);
+        assertThat(orders.route().pieceId()).isEqualTo(PieceIds.of(orders.id(), 1));
+
+        goBackTo(longAgo, nothingOf(c));
+
+        assertThat(orders.consumeAll()).hasSameSizeAs(intact).isEqualTo(intact);
+    }
+}
