@@ -149,6 +149,9 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [an-assignment-parsed-on-the-loop](an-assignment-parsed-on-the-loop.md): a SyncGroup of 16 KB held an event loop for 2.5 s
 - [one-id-under-many-names](one-id-under-many-names.md): a tenant pinned cores, even after it had been deleted
 - [honest-names-that-crowd](honest-names-that-crowd.md): a Metadata request for a tenant's own numbered topics was refused
+- [A node that holds a forgotten topic always says so](forgotten-topics-are-noticed.md)
+- [Replicas that have parted ways are always noticed](replicas-that-parted.md)
+- [After a clean stop of all nodes, no journal waits for one that stays down](cold-start-after-a-clean-stop.md)
 - [Two old disks wait for the third replica](old-disks-wait.md)
 - [After lost metadata, stale logs don't outvote the complete one](stale-logs-after-lost-metadata.md)
 - [changed-list-of-controllers](changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain

@@ -39,8 +39,8 @@ If they differ, the follower is fed nothing, and the controller takes the leader
 Stopping a journal that works is harsh, but only an operator may accept loss, and its consumers need checking. Accepting it
 goes on from the newer history.
 
-**Left open:** what was written between the election and the witness's return has reused the lost offsets. A witness that
-has been away for more than 64 epochs is not checked.
+**Left open:** what was written between the election and the witness's return has reused the lost offsets. (The state
+now [keeps every epoch](replicas-that-parted.md).)
 
 ## Scrubbing the controller
 

@@ -108,7 +108,8 @@ public final class ClusterState {
             switch (change) {
                 case Change.Founded(long id) -> clusterId = id;
                 case Change.BeginTenure begun -> {
-                    lineage = lineage.with(new Lineage.Tenure(begun.id(), set.version()));
+                    lineage = lineage.with(new Lineage.Tenure(begun.id(), set.version()))
+                            .with(new Lineage.Skip(catalog.nextTopicNumber(), begun.nextTopicNumber()));
                     catalog.skipNumbersBelow(begun.nextTopicNumber());
                     nextProducerId = begun.nextProducerId();
                 }

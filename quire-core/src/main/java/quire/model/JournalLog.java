@@ -26,6 +26,16 @@ public interface JournalLog {
     /** The epoch of the entry just before a position from {@link #start} to {@link #end}; 0 before position 0. */
     int epochBefore(long position);
 
+    /** The id in that epoch's {@link Payload.EpochStart}, or 0 if it can't tell. By itself, it looks only at uncommitted entries. */
+    default long epochId(int epoch) {
+        for (long position = committedEnd(); position < end(); position++) {
+            if (epochBefore(position + 1) == epoch) {
+                return entry(position).payload() instanceof Payload.EpochStart(long id) ? id : 0;
+            }
+        }
+        return 0;
+    }
+
     /** The entry at a position from {@link #start} up to {@link #end}. */
     Entry entry(long position);
 

@@ -22,8 +22,18 @@ public sealed interface JournalRequest {
      *
      * @param committedEnd how much of it the replica knows to be committed
      * @param committedEpoch that of the last such entry
+     * @param finishedRun an incarnation that stopped cleanly on this disk, or 0
+     * @param lastWritten the log's end, without the last epochs if nothing was written in them
      */
-    record ReportLog(int journal, int epoch, int lastEpoch, long end, long committedEnd, int committedEpoch)
+    record ReportLog(
+            int journal,
+            int epoch,
+            int lastEpoch,
+            long end,
+            long committedEnd,
+            int committedEpoch,
+            long finishedRun,
+            Floor lastWritten)
             implements JournalRequest {}
 
     /** How far the leader of the floor's epoch has committed. It says so until the journal's row does. */
@@ -54,8 +64,18 @@ public sealed interface JournalRequest {
                             .int32(m.lastEpoch())
                             .int64(m.end())
                             .int64(m.committedEnd())
-                            .int32(m.committedEpoch()),
-                    in -> new ReportLog(in.int32(), in.int32(), in.int32(), in.int64(), in.int64(), in.int32()))
+                            .int32(m.committedEpoch())
+                            .int64(m.finishedRun())
+                            .struct(m.lastWritten(), Floor::write),
+                    in -> new ReportLog(
+                            in.int32(),
+                            in.int32(),
+                            in.int32(),
+                            in.int64(),
+                            in.int64(),
+                            in.int32(),
+                            in.int64(),
+                            in.struct(Floor::read)))
             .add(
                     8,
                     ReportFloor.class,

@@ -1,5 +1,6 @@
 package quire.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -7,9 +8,10 @@ import java.util.stream.Stream;
  * Which history the metadata belongs to: who made each of its versions, and when loss was last accepted. Immutable.
  *
  * @param tenures the latest ones, oldest first
+ * @param skipped the topic numbers that tenures have left out since the era began
  */
-public record Lineage(Era era, List<Tenure> tenures) {
-    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of()), List.of());
+public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped) {
+    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of()), List.of(), List.of());
     private static final int TENURES_KEPT = 256;
 
     /**
@@ -46,6 +48,22 @@ public record Lineage(Era era, List<Tenure> tenures) {
         }
     }
 
+    /** The end is exclusive. */
+    public record Skip(long from, long to) {
+        void write(ByteWriter out) {
+            out.int64(from).int64(to);
+        }
+
+        static Skip read(ByteReader in) {
+            return new Skip(in.int64(), in.int64());
+        }
+    }
+
+    /** Whether only a history whose loss nobody has accepted can have given a topic this number. */
+    public boolean hasSkipped(long topicNumber) {
+        return skipped.stream().anyMatch(skip -> skip.from() <= topicNumber && topicNumber < skip.to());
+    }
+
     public Tenure latest() {
         return tenures.isEmpty() ? Tenure.NONE : tenures.getLast();
     }
@@ -67,18 +85,30 @@ public record Lineage(Era era, List<Tenure> tenures) {
         int forgotten = tenures.size() < TENURES_KEPT ? 0 : 1;
         return new Lineage(
                 era,
-                Stream.concat(tenures.stream().skip(forgotten), Stream.of(next)).toList());
+                Stream.concat(tenures.stream().skip(forgotten), Stream.of(next)).toList(),
+                skipped);
+    }
+
+    /** Skips with no topic between them become one. */
+    Lineage with(Skip next) {
+        if (next.to() <= next.from()) {
+            return this;
+        }
+        List<Skip> all = new ArrayList<>(skipped);
+        boolean adjoins = !all.isEmpty() && all.getLast().to() == next.from();
+        all.add(new Skip(adjoins ? all.removeLast().from() : next.from(), next.to()));
+        return new Lineage(era, tenures, List.copyOf(all));
     }
 
     Lineage with(Era next) {
-        return new Lineage(next, tenures);
+        return new Lineage(next, tenures, List.of());
     }
 
     void write(ByteWriter out) {
-        out.struct(era, Era::write).structs(tenures, Tenure::write);
+        out.struct(era, Era::write).structs(tenures, Tenure::write).structs(skipped, Skip::write);
     }
 
     static Lineage read(ByteReader in) {
-        return new Lineage(in.struct(Era::read), in.structs(Tenure::read));
+        return new Lineage(in.struct(Era::read), in.structs(Tenure::read), in.structs(Skip::read));
     }
 }

@@ -7,8 +7,16 @@ public sealed interface Payload {
     /** A client's record batch as received, but for its base offset and leader epoch. Never modified once appended. */
     record Batch(long partitionId, byte[] bytes) implements Payload {}
 
-    /** A new leader's first entry. Once it commits, so has everything before it. */
-    record EpochStart() implements Payload {}
+    /**
+     * A new leader's first entry. Once it commits, so has everything before it.
+     *
+     * @param id the leader's incarnation, since controllers that have gone back use an epoch's number again
+     */
+    record EpochStart(long id) implements Payload {
+        public EpochStart() {
+            this(0);
+        }
+    }
 
     /** It does nothing to a sealed piece, whose successor may already have been told where the partition starts. */
     record Trims(List<Trim> trims) implements Payload {}
@@ -145,7 +153,7 @@ public sealed interface Payload {
                     Batch.class,
                     (m, out) -> out.int64(m.partitionId()).bytes(m.bytes()),
                     in -> new Batch(in.int64(), Batches.read(in)))
-            .add(1, EpochStart.class, (_, _) -> {}, _ -> new EpochStart())
+            .add(1, EpochStart.class, (m, out) -> out.int64(m.id()), in -> new EpochStart(in.int64()))
             .add(
                     2,
                     Trims.class,

@@ -1,40 +1,63 @@
 package quire.partition;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.OptionalInt;
+import java.util.ArrayList;
+import java.util.List;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 
-/** Where a journal's latest epochs began. It outlives their entries, so that a log of any age can be checked. */
+/** Where each of a journal's epochs began. It outlives their entries, so that a log of any age can be checked. */
 final class EpochStarts {
-    private static final int KEPT = 64;
+    private record Start(int epoch, long position, long id) {}
 
-    private record Start(int epoch, long position) {}
+    private final List<Start> starts = new ArrayList<>();
+    private int unchanged;
 
-    private final Deque<Start> starts = new ArrayDeque<>();
-
-    void add(int epoch, long position) {
-        starts.addLast(new Start(epoch, position));
-        if (starts.size() > KEPT) {
-            starts.removeFirst();
-        }
+    void add(int epoch, long position, long id) {
+        starts.add(new Start(epoch, position, id));
     }
 
-    /** The epoch of the entry just before a position; empty if that is forgotten. */
-    OptionalInt epochBefore(long position) {
+    /** The epoch of the entry just before a position; 0 before position 0. */
+    int epochBefore(long position) {
         return starts.reversed().stream()
                 .filter(start -> start.position() < position)
                 .mapToInt(Start::epoch)
-                .findFirst();
+                .findFirst()
+                .orElse(0);
     }
 
-    void write(ByteWriter out) {
-        out.list(starts, (start, o) -> o.int32(start.epoch()).int64(start.position()));
+    /** 0 if the log has no such epoch. */
+    long idOf(int epoch) {
+        return starts.reversed().stream()
+                .takeWhile(start -> start.epoch() >= epoch)
+                .filter(start -> start.epoch() == epoch)
+                .mapToLong(Start::id)
+                .findFirst()
+                .orElse(0);
     }
 
+    void writeAll(ByteWriter out) {
+        write(starts, out);
+    }
+
+    /** Those that were added since the last call, or since reading. */
+    void writeChanges(ByteWriter out) {
+        write(starts.subList(unchanged, starts.size()), out);
+        unchanged = starts.size();
+    }
+
+    private static void write(List<Start> some, ByteWriter out) {
+        out.list(
+                some,
+                (start, o) -> o.int32(start.epoch()).int64(start.position()).int64(start.id()));
+    }
+
+    /** Changes may repeat what the whole had already. */
     void read(ByteReader in) {
-        starts.clear();
-        starts.addAll(in.list(i -> new Start(i.int32(), i.int64())));
+        for (Start start : in.list(i -> new Start(i.int32(), i.int64(), i.int64()))) {
+            if (starts.isEmpty() || start.position() > starts.getLast().position()) {
+                starts.add(start);
+            }
+        }
+        unchanged = starts.size();
     }
 }

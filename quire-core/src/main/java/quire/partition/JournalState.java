@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
@@ -41,9 +40,14 @@ public final class JournalState {
         return epoch;
     }
 
-    /** The epoch of the entry just before a position up to {@link #position}; empty if many epochs have passed since. */
-    public OptionalInt epochBefore(long end) {
+    /** The epoch of the entry just before a position up to {@link #position}. */
+    public int epochBefore(long end) {
         return epochStarts.epochBefore(end);
+    }
+
+    /** See {@link Payload.EpochStart}. It is 0 unless an entry of that epoch has been applied. */
+    public long epochId(int of) {
+        return epochStarts.idOf(of);
     }
 
     /** The last applied entry's journal time, or 0. */
@@ -169,7 +173,7 @@ public final class JournalState {
 
     private void advanceOver(Entry entry) {
         if (entry.epoch() != epoch) {
-            epochStarts.add(entry.epoch(), position);
+            epochStarts.add(entry.epoch(), position, entry.payload() instanceof Payload.EpochStart(long id) ? id : 0);
         }
         position++;
         epoch = entry.epoch();
@@ -233,6 +237,7 @@ public final class JournalState {
     public byte[] encode() {
         ByteWriter out = new ByteWriter();
         producers.writeAll(out);
+        epochStarts.writeAll(out);
         writePosition(out);
         PartitionCodec.writeAll(partitions, out);
         return out.toArray();
@@ -242,6 +247,7 @@ public final class JournalState {
     public byte[] takeChanges() {
         ByteWriter out = new ByteWriter();
         producers.writeChanges(out);
+        epochStarts.writeChanges(out);
         writePosition(out);
         PartitionCodec.writeChanges(partitions, changedPartitions, out);
         changedPartitions = new LongOpenHashSet();
@@ -250,7 +256,6 @@ public final class JournalState {
 
     /** It follows the producers' rows, which come first so that {@link #decode} can add up their size at a glance. */
     private void writePosition(ByteWriter out) {
-        epochStarts.write(out);
         metadataSeen.write(out);
         out.int64(position).int32(epoch).int64(timeMillis);
     }

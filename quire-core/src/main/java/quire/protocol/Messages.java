@@ -86,8 +86,15 @@ public final class Messages {
                             .int32(m.epoch())
                             .int64(m.committedEnd())
                             .int32(m.committedEpoch())
-                            .structs(m.uncommitted(), Run::write),
-                    in -> new LogShape(in.int32(), in.int32(), in.int64(), in.int32(), in.structs(Run::read)))
+                            .structs(m.uncommitted(), Run::write)
+                            .list(m.epochIds(), (id, o) -> o.int64(id)),
+                    in -> new LogShape(
+                            in.int32(),
+                            in.int32(),
+                            in.int64(),
+                            in.int32(),
+                            in.structs(Run::read),
+                            in.list(ByteReader::int64)))
             .add(
                     APPEND,
                     Append.class,

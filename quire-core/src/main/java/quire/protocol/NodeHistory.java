@@ -52,6 +52,7 @@ public record NodeHistory(Bookmark onDisk, Bookmark inMemory, List<HeldLog> logs
             }
         }
         return highestTopicNumber >= state.catalog().nextTopicNumber()
+                        || state.lineage().hasSkipped(highestTopicNumber)
                 ? Optional.of("holds messages of a topic that they don't know")
                 : Optional.empty();
     }

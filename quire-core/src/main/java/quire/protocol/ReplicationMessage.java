@@ -25,9 +25,15 @@ public sealed interface ReplicationMessage extends Message {
      * A follower's log: the committed part, on which all replicas agree, and the epochs of what follows.
      *
      * @param committedEpoch that of the last committed entry, by which the leader checks that they do agree
+     * @param epochIds of that epoch and then of each run's; see {@link quire.model.Payload.EpochStart}
      */
-    record LogShape(int journal, int epoch, long committedEnd, int committedEpoch, List<Run> uncommitted)
-            implements ReplicationMessage {}
+    record LogShape(
+            int journal, int epoch, long committedEnd, int committedEpoch, List<Run> uncommitted, List<Long> epochIds)
+            implements ReplicationMessage {
+        public LogShape(int journal, int epoch, long committedEnd, int committedEpoch, List<Run> uncommitted) {
+            this(journal, epoch, committedEnd, committedEpoch, uncommitted, List.of());
+        }
+    }
 
     /** Entries of one epoch, from the end of the previous run. */
     record Run(int epoch, long end) {

@@ -2,6 +2,7 @@ package quire.replication;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import quire.model.Entry;
 import quire.model.JournalLog;
 import quire.model.JournalRow;
@@ -44,7 +45,12 @@ public final class JournalFollower {
                 runs.add(new Run(log.epochBefore(end), end));
             }
         }
-        node.send(leader, new LogShape(journal, epoch, log.committedEnd(), log.epochBefore(log.committedEnd()), runs));
+        int committedEpoch = log.epochBefore(log.committedEnd());
+        List<Long> epochIds = Stream.concat(
+                        Stream.of(committedEpoch), runs.stream().map(Run::epoch))
+                .map(log::epochId)
+                .toList();
+        node.send(leader, new LogShape(journal, epoch, log.committedEnd(), committedEpoch, runs, epochIds));
     }
 
     /** Whether the leader's entries before a position are already here. */

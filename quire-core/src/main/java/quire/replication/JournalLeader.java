@@ -44,7 +44,7 @@ public final class JournalLeader {
         this.inSync = new InSyncSet(row);
         this.own = new Progress(node.self());
         // It keeps its whole log, since any entry in it may have been acknowledged.
-        append(new Payload.EpochStart());
+        append(new Payload.EpochStart(node.self().incarnation()));
         this.epochStartEnd = log.end();
         this.membership = new Membership(inSync, own, feeds, log, node);
         onMetadata(row, topology);

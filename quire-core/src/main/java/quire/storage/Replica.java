@@ -23,6 +23,11 @@ public interface Replica extends JournalLog {
     /** The state after the committed entries. Any thread may call it. {@link #install} replaces the object. */
     JournalState state();
 
+    @Override
+    default long epochId(int epoch) {
+        return epoch <= state().epoch() ? state().epochId(epoch) : JournalLog.super.epochId(epoch);
+    }
+
     /**
      * Null unless a committed entry has thrown, which only a bug can cause. {@link #commit} then goes no further, and the
      * state may show part of that entry. A restart tries it again.

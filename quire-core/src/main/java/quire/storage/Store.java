@@ -61,6 +61,12 @@ public interface Store {
     /** Any thread may call it. */
     StoreStats stats();
 
+    /** The incarnation that last stopped cleanly on this disk, which has all that it flushed; or 0. */
+    long finishedRun();
+
+    /** Records that, once the engine has stopped and can acknowledge nothing more. May block, briefly. */
+    void finishRun(long incarnation);
+
     /** Called once the engine has stopped. May block, briefly. Nothing is lost by not calling it. */
     void close();
 

@@ -200,7 +200,7 @@ class FormatEvolutionTest {
         byte[] append = withLast(
                 new ReplicationMessage.Append(
                         1, 2, 5, 2, 4, 1, 9, List.of(new Entry(5, 2, 9, new Payload.EpochStart()))),
-                5);
+                13);
         byte[] commit = new ChangeSet(1, List.of(new Change.RemoveNode(1))).encode();
         commit[commit.length - 9] = 100;
 

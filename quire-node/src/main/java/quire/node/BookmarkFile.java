@@ -1,9 +1,11 @@
 package quire.node;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -19,7 +21,7 @@ import quire.model.MalformedException;
 
 /**
  * Holds the {@link Bookmark} of the latest metadata that the node has seen, with the cluster's id and a checksum. A
- * missing or older one only makes the node a weaker witness, so it is never flushed.
+ * missing or older one only makes the node a weaker witness, so nothing waits for it to be flushed.
  */
 final class BookmarkFile {
     static final String NAME = "metadata.bookmark";
@@ -56,6 +58,10 @@ final class BookmarkFile {
         Path next = file.resolveSibling(NAME + ".next");
         try {
             Files.write(next, Objects.requireNonNull(unwritten.getAndSet(null)));
+            try (FileChannel written = FileChannel.open(next, StandardOpenOption.WRITE)) {
+                // Or a power cut could leave an empty file in place of the last one.
+                written.force(false);
+            }
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
             LOG.debug("Could not save {}: {}", file, e.toString());

@@ -162,8 +162,11 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     void close() {
-        loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
+        boolean hasStopped = loop.submit(fuse::stop).awaitUninterruptibly(1, TimeUnit.SECONDS);
         links.close();
+        if (hasStopped) {
+            store.finishRun(engine.self().incarnation());
+        }
         store.close();
     }
 

@@ -186,7 +186,7 @@ class PeerLinksTest {
 
         Socket link = sendAsNodeTwo(out -> {
             Messages.write(append, out);
-            out.view().put(out.size() - 5, (byte) 100);
+            out.view().put(out.size() - 13, (byte) 100);
         });
 
         try (link) {

@@ -128,6 +128,16 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public long finishedRun() {
+        return store.finishedRun();
+    }
+
+    @Override
+    public void finishRun(long incarnation) {
+        store.finishRun(incarnation);
+    }
+
+    @Override
     public void close() {
         store.close();
     }

@@ -340,6 +340,10 @@ public final class Engine implements Broker {
                                 .noneMatch(journal -> journal.roles().isWorthWaitingFor()));
     }
 
+    public Member self() {
+        return config.self();
+    }
+
     public BrokerStatus status() {
         return status.report(topology, cluster.audit(), journals.all());
     }

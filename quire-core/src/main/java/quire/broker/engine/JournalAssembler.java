@@ -80,7 +80,8 @@ final class JournalAssembler {
 
     HostedJournal create(JournalRow row) {
         Replica replica = store.replica(row.id());
-        var journal = new LocalJournal(config.self(), row, replica, cluster::topology, host::elapsedNanos);
+        var journal = new LocalJournal(
+                config.self(), row, replica, store.finishedRun(), cluster::topology, host::elapsedNanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
         var salvage = new Salvage(store, cluster.catalog());
         var moves = new JournalMoves(journal, cluster, salvage, messenger, messenger::tellController, onMoved);

@@ -10,7 +10,7 @@ import quire.storage.Replica;
 final class LogDivergence {
     private LogDivergence() {}
 
-    /** Whether a follower has committed an entry that the leader's log lacks. */
+    /** Whether a follower has committed an entry that the leader's log lacks, or has other entries under one of its epochs. */
     static boolean isForked(Replica leader, LogShape follower) {
         long end = follower.committedEnd();
         if (end > leader.end()) {
@@ -18,7 +18,22 @@ final class LogDivergence {
         }
         int epoch = end >= leader.committedEnd()
                 ? leader.epochBefore(end)
-                : leader.state().epochBefore(end).orElse(follower.committedEpoch());
-        return epoch != follower.committedEpoch();
+                : leader.state().epochBefore(end);
+        return epoch != follower.committedEpoch() || hasNamesakeEpoch(leader, follower);
+    }
+
+    private static boolean hasNamesakeEpoch(Replica leader, LogShape follower) {
+        for (int i = 0;
+                i < follower.epochIds().size() && i <= follower.uncommitted().size();
+                i++) {
+            long own = leader.epochId(
+                    i == 0
+                            ? follower.committedEpoch()
+                            : follower.uncommitted().get(i - 1).epoch());
+            if (own != 0 && own != follower.epochIds().get(i)) {
+                return true;
+            }
+        }
+        return false;
     }
 }

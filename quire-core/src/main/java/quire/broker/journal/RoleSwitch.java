@@ -245,7 +245,9 @@ public final class RoleSwitch {
                     journal.replica().epochBefore(journal.replica().end()),
                     journal.replica().end(),
                     journal.replica().committedEnd(),
-                    journal.replica().epochBefore(journal.replica().committedEnd())));
+                    journal.replica().epochBefore(journal.replica().committedEnd()),
+                    journal.finishedRun(),
+                    journal.lastWritten()));
         }
     }
 

@@ -2,6 +2,7 @@ package quire.broker.metadata;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -12,6 +13,7 @@ import quire.model.Lineage;
 import quire.model.Member;
 import quire.model.Payload;
 import quire.model.Topic;
+import quire.partition.Partition;
 import quire.protocol.NodeHistory;
 import quire.storage.Replica;
 import quire.storage.Store;
@@ -39,10 +41,20 @@ final class LocalHistory {
                 .max(Comparator.comparingInt(Bookmark::era).thenComparingLong(Bookmark::version))
                 .orElseThrow();
         this.highestTopicNumber = store.journals().stream()
-                .flatMap(journal -> store.replica(journal).state().partitions().stream())
-                .mapToLong(partition -> Topic.numberOf(partition.id()))
+                .map(store::replica)
+                .flatMapToLong(LocalHistory::partitionsIn)
+                .map(Topic::numberOf)
                 .max()
                 .orElse(0);
+    }
+
+    /** The last batches may have been acknowledged, though after a crash no replica knows them to be committed. */
+    private static LongStream partitionsIn(Replica replica) {
+        LongStream uncommitted = LongStream.range(replica.committedEnd(), replica.end())
+                .flatMap(position -> replica.entry(position).payload() instanceof Payload.Batch batch
+                        ? LongStream.of(batch.partitionId())
+                        : LongStream.empty());
+        return LongStream.concat(replica.state().partitions().stream().mapToLong(Partition::id), uncommitted);
     }
 
     /** Only committed metadata is ever seen, so an entry is evidence whether or not it commits. */
@@ -89,7 +101,8 @@ final class LocalHistory {
                             + " the loss. It takes theirs, and deletes the messages of topics that they don't know.",
                     onDisk.version());
         }
-        // The bookmark isn't flushed, so it can show neither that a log is sound nor that it has yet to be dropped.
+        // The bookmark may lag or be lost, so it can show neither that a log is sound nor that it has yet to be
+        // dropped.
         Lineage.Era era = cluster.lineage().era();
         List<Integer> forked = heldLogs().stream()
                 .filter(log -> era.forkedJournals().contains(log.journal()) && log.lastEpoch() < era.number())

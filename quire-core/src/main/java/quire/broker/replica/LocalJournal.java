@@ -2,6 +2,7 @@ package quire.broker.replica;
 
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import quire.model.Floor;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Topology;
@@ -13,13 +14,21 @@ import quire.storage.Replica;
 public final class LocalJournal {
     private final Member self;
     private final Replica replica;
+    private final long finishedRun;
     private final Supplier<Topology> topology;
     private final JournalClock clock;
     private JournalRow row;
 
-    public LocalJournal(Member self, JournalRow row, Replica replica, Supplier<Topology> topology, LongSupplier nanos) {
+    public LocalJournal(
+            Member self,
+            JournalRow row,
+            Replica replica,
+            long finishedRun,
+            Supplier<Topology> topology,
+            LongSupplier nanos) {
         this.self = self;
         this.replica = replica;
+        this.finishedRun = finishedRun;
         this.topology = topology;
         this.row = row;
         this.clock = new JournalClock(() -> nanos.getAsLong() / 1_000_000, lastStampMillis());
@@ -35,6 +44,26 @@ public final class LocalJournal {
 
     public Replica replica() {
         return replica;
+    }
+
+    /** See {@link quire.storage.Store#finishedRun}. */
+    public long finishedRun() {
+        return finishedRun;
+    }
+
+    /** Where the log ends, but for any last epochs in which nothing followed the leader's first entry. */
+    public Floor lastWritten() {
+        long end = replica.end();
+        while (end > 0 && epochBefore(end) != epochBefore(end - 1)) {
+            end--;
+        }
+        return new Floor(epochBefore(end), end);
+    }
+
+    private int epochBefore(long end) {
+        return end >= replica.committedEnd()
+                ? replica.epochBefore(end)
+                : replica.state().epochBefore(end);
     }
 
     public long lastStampMillis() {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.membership.FailureDetector;
@@ -23,7 +24,8 @@ import quire.model.Topology;
  * Elects a leader when every member of a journal's in-sync set has restarted or stopped.
  *
  * <p>Each member's disk had all that was committed, but any one disk may have been swapped for an older copy, and its
- * node can't tell. So one log proves nothing, while the longer of two does.
+ * node can't tell. So one log proves nothing, while the longer of two does. The exception is a member that stopped
+ * cleanly, and left word of that on its disk.
  *
  * <p>Two bad disks can defeat that. They are exposed by the row's floor, or by a replica that has committed more than they
  * hold. The journal then waits for the remaining member, or else for an operator.
@@ -39,6 +41,14 @@ final class LogComparisonElection {
             return new Floor(log.committedEpoch(), log.committedEnd());
         }
 
+        /** Whether its disk has all that the member ever flushed, and so is no old copy. */
+        boolean isFinalDiskOf(@Nullable Member member) {
+            return member != null
+                    && member.disk() == from.disk()
+                    && log.finishedRun() != 0
+                    && member.incarnation() == log.finishedRun();
+        }
+
         boolean isBelow(Floor floor) {
             return floor.isAbove(new Floor(log.lastEpoch(), log.end()));
         }
@@ -47,6 +57,12 @@ final class LogComparisonElection {
     private static final Comparator<ReportedLog> BY_LENGTH = Comparator.comparingInt(
                     (ReportedLog answer) -> answer.log().lastEpoch())
             .thenComparingLong(answer -> answer.log().end());
+
+    /** Logs that went on from old disks have the later epoch, but that is worth nothing if nothing was written in it. */
+    private static final Comparator<ReportedLog> BY_LAST_WRITE = Comparator.comparingInt(
+                    (ReportedLog answer) -> answer.log().lastWritten().epoch())
+            .thenComparingLong(answer -> answer.log().lastWritten().end())
+            .thenComparing(BY_LENGTH);
 
     private final FailureDetector detector;
     private final Map<Integer, Map<Integer, ReportedLog>> answersByJournal = new HashMap<>();
@@ -76,7 +92,12 @@ final class LogComparisonElection {
         // A disk known to have lost something is the one bad disk, so it is no witness. But once nobody is left to
         // hear from, waiting gains nothing, and what it does hold is still a true prefix of some leader's log.
         boolean allMembers = fromMembers.size() == row.inSync().size();
-        boolean corroborated = intact >= JournalRow.MIN_COPIES;
+        // Nothing commits without a second replica anyway, and that one would show if the metadata itself were old.
+        boolean corroborated = intact >= JournalRow.MIN_COPIES
+                || (answers.size() >= JournalRow.MIN_COPIES
+                        && fromMembers.stream()
+                                .anyMatch(answer -> answer.isFinalDiskOf(
+                                        row.memberOn(answer.from().node()))));
         if (!corroborated && !(intact > 0 && allMembers && !mayYetHearMore(row, answers, topology))) {
             return Optional.empty();
         }
@@ -220,7 +241,7 @@ final class LogComparisonElection {
     Optional<JournalRow> electAcceptingLoss(JournalRow row, Topology topology) {
         List<ReportedLog> answers = answers(row, topology);
         return answers.stream()
-                .max(BY_LENGTH)
+                .max(row.isUnverified() ? BY_LENGTH : BY_LAST_WRITE)
                 .map(longest -> makeLeader(longest, row.isUnverified() ? settled(row, answers) : row)
                         .withLossAccepted());
     }

@@ -31,6 +31,7 @@ public final class LogStore implements Store {
     private final StoreConfig config;
     private final Disk disk;
     private final long diskId;
+    private final long finishedRun;
     private final TaskRunner tasks;
     private final LogWriter log;
     private final StoredReplicas replicas;
@@ -56,6 +57,7 @@ public final class LogStore implements Store {
             StoreConfig config,
             Disk disk,
             long diskId,
+            long finishedRun,
             TaskRunner tasks,
             LogWriter log,
             StoredReplicas replicas,
@@ -68,6 +70,7 @@ public final class LogStore implements Store {
         this.config = config;
         this.disk = disk;
         this.diskId = diskId;
+        this.finishedRun = finishedRun;
         this.tasks = tasks;
         this.log = log;
         this.replicas = replicas;
@@ -175,6 +178,16 @@ public final class LogStore implements Store {
     @Override
     public StoreStats stats() {
         return stats.get();
+    }
+
+    @Override
+    public long finishedRun() {
+        return finishedRun;
+    }
+
+    @Override
+    public void finishRun(long incarnation) {
+        CleanStop.record(disk, incarnation, log.flushedAddress());
     }
 
     @Override

@@ -117,6 +117,7 @@ final class StoreAssembler {
     private LogStore assemble(RandomGenerator random, long startNanos) throws IOException {
         long lastDiskId = recovery.checkpoint().diskId();
         long diskId = lastDiskId != 0 && recovery.losses().isEmpty() ? lastDiskId : random.nextLong(1, Long.MAX_VALUE);
+        long finishedRun = CleanStop.recall(disk, recovery);
         LogWriter log = log(random);
         SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, disk);
         // The background thread has a generator of its own, since they need not be safe to share.
@@ -146,6 +147,7 @@ final class StoreAssembler {
                 config,
                 disk,
                 diskId,
+                finishedRun,
                 tasks,
                 log,
                 replicas,

@@ -49,6 +49,35 @@ class OutageTest extends OneJournalStory {
         assertThat(orders.consumeAll()).containsExactly("paid");
     }
 
+    /** The set has shrunk to A and B by the time they stop. B stays down, and C missed "paid". */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatStoppedCleanlyNeedsNoSecondUnlessItsDiskIsFromBeforeThat(boolean isOldCopy) {
+        cluster.network().holdFloorReports();
+        a.stopCleanly();
+        cluster.runUntil(() -> !a.isRunning(), ofSeconds(10));
+        a.start();
+        c.kill();
+        orders.awaitInSync(a, b);
+        var old = a.copyDisk();
+        orders.produce("paid").awaitAcknowledged();
+        b.kill();
+        a.stopCleanly();
+        cluster.runUntil(() -> !a.isRunning(), ofSeconds(10));
+
+        if (isOldCopy) {
+            a.replaceDisk(old);
+        }
+        a.start();
+        c.start();
+        if (isOldCopy) {
+            assertItKeepsWaiting();
+            b.start();
+        }
+
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
     @Test
     void anEmptyDiskIsNoWitnessUntilAllHaveAnswered() {
         orders.produce("paid").awaitAcknowledged();
@@ -188,7 +217,7 @@ class OutageTest extends OneJournalStory {
 
         cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
         orders.awaitInSync(a, b, c);
-        assertThat(orders.consumeAllFrom(c)).isEqualTo(kept);
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(kept.isEmpty() ? List.of("paid", "packed") : kept);
     }
 
     @Test
