@@ -40,7 +40,7 @@ class GivenUpCommandTest {
         store.replica(12).append(entry(0, "paid"));
         store.replica(12).append(entry(1, "shipped"));
         store.replica(12).commit(2);
-        for (long millis = 0; !store.setAside(12, new OffsetRange(9, 0, 2), "acme.orders-3"); millis += 100) {
+        for (long millis = 0; !store.setAside(12, new OffsetRange(9, 0, 2), "acme.orders-3", false); millis += 100) {
             assertThat(millis).isLessThan(10_000);
             store.tick(millis);
             while (!tasks.isEmpty()) {

@@ -32,8 +32,10 @@ public interface Store {
     /**
      * Copies what a replica retains of a range into a file for an operator, in the background. The file outlasts the replica,
      * but not its topic. Returns whether it is durable, or there is nothing to copy; ask again until then.
+     *
+     * @param skipsDamage otherwise the copy waits until all can be read
      */
-    boolean setAside(int journal, OffsetRange range, String partitionName);
+    boolean setAside(int journal, OffsetRange range, String partitionName, boolean skipsDamage);
 
     /**
      * Soon removes from the disk every batch of these partitions that is no longer retained.

@@ -73,8 +73,8 @@ final class WatchedStore implements Store {
     }
 
     @Override
-    public boolean setAside(int journal, OffsetRange range, String partitionName) {
-        return store.setAside(journal, range, partitionName);
+    public boolean setAside(int journal, OffsetRange range, String partitionName, boolean skipsDamage) {
+        return store.setAside(journal, range, partitionName, skipsDamage);
     }
 
     @Override

@@ -12,6 +12,7 @@ import quire.broker.replica.LocalJournal;
 import quire.broker.replica.Salvage;
 import quire.model.ClusterState;
 import quire.model.Handoff;
+import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Piece;
 import quire.model.PieceIds;
@@ -77,7 +78,7 @@ final class PieceRepairer {
         append(repairs.unlistings(), Payload.UnlistPieces::new, log);
         // The others are reported again, and so ordered again.
         List<Long> setAside = repairs.orphans().stream()
-                .filter(id -> salvage.isSetAside(journal.id(), id))
+                .filter(id -> salvage.isSetAsideWhole(journal.id(), new OffsetRange(id, 0, Long.MAX_VALUE)))
                 .toList();
         append(setAside, Payload.DeletePartitions::new, log);
         source.relay(repairs.relays());

@@ -9,6 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.broker.history.ReadScheduler;
 import quire.broker.scheduling.FairQueue;
 import quire.model.CommittedBatch;
@@ -20,6 +22,7 @@ import quire.model.CommittedBatch;
  * Any thread may call it, but for the two methods that say otherwise.
  */
 public final class BacklogReads implements ReadScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(BacklogReads.class);
     /** Enough for every reader thread. The rest wait here, where tenants take turns, and not in the threads' queue. */
     private static final int AT_ONCE_ON_CREDIT = 4;
 
@@ -181,7 +184,11 @@ public final class BacklogReads implements ReadScheduler {
         }
         try {
             result.complete(read.run());
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException reportedByTheStore) {
+            result.completeExceptionally(reportedByTheStore);
+        } catch (RuntimeException e) {
+            // Its client only tries again, so nothing else would tell of it.
+            LOG.error("A read from the disk broke down", e);
             result.completeExceptionally(e);
         }
     }

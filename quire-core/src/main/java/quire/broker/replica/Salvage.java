@@ -15,16 +15,19 @@ public final class Salvage {
         this.catalog = catalog;
     }
 
-    /** Whether an operator could still read what this node holds of the range, were it dropped now. If not, sees to that. */
-    public boolean isSetAside(int journal, OffsetRange range) {
-        long id = range.partitionId();
-        String name = catalog.topicOfPartition(id) instanceof Topic topic
-                ? topic.name() + "-" + topic.indexOf(id)
-                : "a partition of topic number " + Topic.numberOf(id);
-        return store.setAside(journal, range, name);
+    /** Whether an operator could still read all that this node holds of the range, were it dropped now. If not, sees to that. */
+    public boolean isSetAsideWhole(int journal, OffsetRange range) {
+        return store.setAside(journal, range, nameOf(range.partitionId()), false);
     }
 
-    public boolean isSetAside(int journal, long pieceId) {
-        return isSetAside(journal, new OffsetRange(pieceId, 0, Long.MAX_VALUE));
+    /** The same for a replica that no other can mend, so that what can't be read has to be left out. */
+    public boolean isSetAside(int journal, OffsetRange range) {
+        return store.setAside(journal, range, nameOf(range.partitionId()), true);
+    }
+
+    private String nameOf(long pieceId) {
+        return catalog.topicOfPartition(pieceId) instanceof Topic topic
+                ? topic.name() + "-" + topic.indexOf(pieceId)
+                : "a partition of topic number " + Topic.numberOf(pieceId);
     }
 }

@@ -89,7 +89,7 @@ final class SealedPieceTrimmer {
                     continue;
                 }
                 long end = row.isEmpty() ? piece.nextOffset() : row.startOffset();
-                if (row.givenUp() && !salvage.isSetAside(journal.id(), new OffsetRange(piece.id(), 0, end))) {
+                if (row.givenUp() && !salvage.isSetAsideWhole(journal.id(), new OffsetRange(piece.id(), 0, end))) {
                     continue;
                 }
                 if (row.isEmpty()) {

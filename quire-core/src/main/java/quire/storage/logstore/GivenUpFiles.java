@@ -33,24 +33,28 @@ final class GivenUpFiles {
     private static final String PREFIX = "given-up-";
     private static final String UNFINISHED = ".part";
 
-    /** A read error may pass, or another replica may mend the damage. */
+    /** Even where damage is expected, a read error may pass. */
     private static final long PATIENCE_MILLIS = 5_000;
+
+    private static final long NOT_FAILING = Long.MIN_VALUE;
 
     private static final class Copy {
         final Replica replica;
         final OffsetRange range;
         final String partitionName;
         final long expectedBytes;
+        final boolean skipsDamage;
         long offset;
         long length;
-        long failingSinceMillis = -1;
+        long failingSinceMillis = NOT_FAILING;
         boolean hasAskedForRoom;
 
-        Copy(Replica replica, OffsetRange range, String partitionName, long expectedBytes) {
+        Copy(Replica replica, OffsetRange range, String partitionName, long expectedBytes, boolean skipsDamage) {
             this.replica = replica;
             this.range = range;
             this.partitionName = partitionName;
             this.expectedBytes = expectedBytes;
+            this.skipsDamage = skipsDamage;
             this.offset = range.from();
         }
     }
@@ -71,7 +75,7 @@ final class GivenUpFiles {
     }
 
     /** See {@code Store.setAside}. */
-    boolean request(Replica replica, OffsetRange wanted, String partitionName) {
+    boolean request(Replica replica, OffsetRange wanted, String partitionName, boolean skipsDamage) {
         if (!(replica.state().partition(wanted.partitionId()) instanceof Partition held)) {
             return true;
         }
@@ -85,7 +89,8 @@ final class GivenUpFiles {
         double share = (double) (to - from) / (held.nextOffset() - held.startOffset());
         if (!files.contains(name)) {
             var range = new OffsetRange(held.id(), from, to);
-            copies.putIfAbsent(name, new Copy(replica, range, partitionName, (long) (share * held.retainedBytes())));
+            copies.putIfAbsent(
+                    name, new Copy(replica, range, partitionName, (long) (share * held.retainedBytes()), skipsDamage));
         }
         return files.contains(name);
     }
@@ -173,15 +178,16 @@ final class GivenUpFiles {
             append(name, copy, batch.bytes());
             copy.offset = batch.endOffset();
         }
-        copy.failingSinceMillis = -1;
+        copy.failingSinceMillis = NOT_FAILING;
         return true;
     }
 
     private boolean stepOver(IOException unreadable, Copy copy, long nowMillis) {
-        if (copy.failingSinceMillis < 0) {
+        if (copy.failingSinceMillis == NOT_FAILING) {
             copy.failingSinceMillis = nowMillis;
         }
-        if (nowMillis - copy.failingSinceMillis < PATIENCE_MILLIS
+        if (!copy.skipsDamage
+                || nowMillis - copy.failingSinceMillis < PATIENCE_MILLIS
                 || !(unreadable instanceof PartitionReader.Missing missing)) {
             return false;
         }
@@ -192,7 +198,7 @@ final class GivenUpFiles {
                 next - 1,
                 copy.partitionName);
         copy.offset = next;
-        copy.failingSinceMillis = -1;
+        copy.failingSinceMillis = NOT_FAILING;
         return true;
     }
 

@@ -127,8 +127,8 @@ public final class LogStore implements Store {
     }
 
     @Override
-    public boolean setAside(int journal, OffsetRange range, String partitionName) {
-        return givenUp.request(replicas.replica(journal), range, partitionName);
+    public boolean setAside(int journal, OffsetRange range, String partitionName, boolean skipsDamage) {
+        return givenUp.request(replicas.replica(journal), range, partitionName, skipsDamage);
     }
 
     private void noteFlush() {

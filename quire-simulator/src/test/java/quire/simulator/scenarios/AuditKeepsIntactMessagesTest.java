@@ -88,6 +88,30 @@ class AuditKeepsIntactMessagesTest extends LossStory {
         assertThat(givenUpFilesHolding("acme.orders-0")).isNotEmpty();
     }
 
+    @Test
+    void readErrorsThatPassCostNothingOfWhatIsToBeSetAside() {
+        List<String> intact = orders.fill(100);
+        orders.moveTo(b);
+        write("lost");
+        orders.moveTo(c);
+        write("later");
+
+        // So that nothing is left in their caches.
+        cluster.runFor(ofSeconds(10));
+        nodesOf(a).forEach(SimulatedNode::restart);
+        cluster.healAndSettle();
+
+        spoil(nothingOf(b));
+        nodesOf(a).forEach(node -> PassingReadErrorTest.failReadsAt(node, 4000));
+        accept(b);
+        cluster.runFor(ofSeconds(60));
+        nodesOf(a).forEach(node -> PassingReadErrorTest.failReadsAt(node, -1));
+        cluster.runUntil(() -> orders.earlierPieces().isEmpty(), ofSeconds(60));
+
+        assertThat(intact)
+                .allSatisfy(text -> assertThat(givenUpFilesHolding(text)).isNotEmpty());
+    }
+
     private List<String> givenUpFilesHolding(String text) {
         return cluster.nodes().stream()
                 .flatMap(node -> node.filesHolding(text).stream())

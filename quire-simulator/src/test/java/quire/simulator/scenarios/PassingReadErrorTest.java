@@ -9,7 +9,7 @@ import quire.simulator.SimulatedNode;
 
 /** Reads fail for ten seconds and then work again. No byte on any disk has changed. */
 class PassingReadErrorTest extends OneJournalStory {
-    private static void failReadsAt(SimulatedNode node, long position) {
+    static void failReadsAt(SimulatedNode node, long position) {
         node.damageDisk(disk -> {
             disk.list().keySet().stream()
                     .filter(name -> name.endsWith(".log"))
