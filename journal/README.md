@@ -179,3 +179,5 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [rebuilding-on-a-full-node](rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
 - [intact-messages-before-a-hole](intact-messages-before-a-hole.md): an accepted loss sets aside what it can no longer serve
 - [a-rebuild-that-never-ended](a-rebuild-that-never-ended.md): copying outlasts a change of leader, and a slow source
+- [stuck-but-ready](stuck-but-ready.md): a node whose event loops or coordinator were frozen said that it was ready
+- [keys-without-an-order](keys-without-an-order.md): requests whose keys hashed alike held a thread for seconds

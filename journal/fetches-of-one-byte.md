@@ -8,8 +8,10 @@ The old piece's read waited behind everybody's local ones, so each connection he
 **Fix.** `DiskReads` reserves the largest batch for the first read, which is always served, and what they ask for for the others.
 A result that doesn't fit into the reservation is dropped as it arrives. Its partition goes earlier in the next fetch.
 
+A read that went ahead on credit also left its result at its old place in `BacklogReads`' queue, for as long as that waited. It no longer does.
+
 Reserving the largest batch for every read would have let one honest fetch of 16 partitions use up its tenant's share.
 
-**Test.** `CostlyRequestsTest.aFetchOfOneByteThatWaitsForAnOldPieceKeepsNoMoreThanItIsChargedFor`.
+**Tests.** `RequestCostTest.fetchesThatWaitForAnOldPiece` and `BacklogReadsTest`.
 
 **Cost.** A fetch from disk reserves up to 1 MiB more, so fewer of a tenant's small ones read at once.

@@ -18,6 +18,7 @@ import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
+import quire.kafka.Progress;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
@@ -65,6 +66,10 @@ public final class Groups implements AutoCloseable {
 
     public List<ApiHandler> handlers() {
         return handlers;
+    }
+
+    public Progress progress() {
+        return coordinator.progress();
     }
 
     public GroupStats stats() {

@@ -15,6 +15,7 @@ import quire.kafka.auth.Policy;
 import quire.kafka.cluster.Directory;
 import quire.kafka.fetch.FetchApi;
 import quire.kafka.net.ClientPort;
+import quire.kafka.net.Loop;
 import quire.kafka.net.Nudge;
 import quire.kafka.net.Route;
 import quire.kafka.net.Routes;
@@ -109,6 +110,14 @@ public final class KafkaServer implements AutoCloseable {
 
     public KafkaStats stats() {
         return port.stats(fetch.parkedFetches());
+    }
+
+    public List<Loop> loops() {
+        return port.loops();
+    }
+
+    public List<Progress> progress() {
+        return port.progress();
     }
 
     /** Sends the replies that are already decided, so that leader hints reach clients, and closes within a second. */

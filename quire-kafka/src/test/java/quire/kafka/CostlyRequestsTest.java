@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -63,28 +62,6 @@ class CostlyRequestsTest {
         mallory.close();
 
         await("they are cancelled", () -> node.broker.cancelledReads.get() == PARTITIONS);
-    }
-
-    @Test
-    void aFetchOfOneByteThatWaitsForAnOldPieceKeepsNoMoreThanItIsChargedFor() {
-        Topic large = node.broker.createTopic("mallory.large", 16);
-        IntStream.range(0, 16).forEach(index -> write(mallory, large.name(), index, batch("x".repeat(1_000_000))));
-        node.broker.readsFromDisk = true;
-        var oldPiece = new CompletableFuture<Boolean>();
-        node.broker.log(large.partitionId(15)).turn = oldPiece;
-
-        mallory.send(Requests.fetch(large, new long[16]).setMaxBytes(1));
-
-        await("the other reads are done", () -> node.broker.readResults.size() == 15);
-        await("only what is charged is kept", () -> {
-            System.gc();
-            long kept = node.broker.readResults.stream()
-                    .filter(read -> !read.refersTo(null))
-                    .count();
-            return kept * 1_000_000 <= node.server.stats().heldReplyBytes();
-        });
-        oldPiece.complete(true);
-        assertThat(Requests.values(mallory.receive(FetchResponseData.class))).hasSize(1);
     }
 
     @Test

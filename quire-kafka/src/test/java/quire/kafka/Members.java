@@ -92,6 +92,15 @@ final class Members {
         return bytesOf(out.putInt(-1));
     }
 
+    /** "Aa" and "BB" have the same hash, so 16,384 numbers get names that all do. */
+    static String alike(String prefix, int number) {
+        StringBuilder name = new StringBuilder(prefix);
+        for (int bit = 1; bit < 1 << 14; bit *= 2) {
+            name.append((number & bit) == 0 ? "Aa" : "BB");
+        }
+        return name.toString();
+    }
+
     /** Their hashes differ, but all fall in one slot of the parser's table. */
     static List<String> inOneSlot(String prefix, int count) {
         int slots = 2 * count + 1;

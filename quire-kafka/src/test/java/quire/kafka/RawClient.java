@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -15,6 +16,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
@@ -68,6 +70,28 @@ final class RawClient implements AutoCloseable {
                 .putInt(body.remaining())
                 .put(body)
                 .array();
+    }
+
+    /** For a body that Kafka's classes couldn't hold. False if the server hangs up rather than answer. */
+    boolean isAnswered(ApiKeys key, short version, ByteBuffer body) {
+        var header = new RequestHeader(key, version, "test", ++correlationId);
+        ByteBuffer head = MessageUtil.toByteBufferAccessor(header.data(), header.headerVersion())
+                .buffer();
+        int bytes = head.remaining() + body.remaining();
+        try {
+            write(ByteBuffer.allocate(4 + bytes)
+                    .putInt(bytes)
+                    .put(head)
+                    .put(body.duplicate())
+                    .array());
+            receiveFrame();
+            return true;
+        } catch (UncheckedIOException e) {
+            if (e.getCause() instanceof SocketTimeoutException) {
+                throw e;
+            }
+            return false;
+        }
     }
 
     void write(byte[] bytes) {

@@ -42,7 +42,7 @@ public record NodeReport(
 
     private static NodeReport of(NodeView node, BrokerStatus engine) {
         QuorumStatus quorum = node.quorum().orElse(null);
-        var reasons = new ArrayList<String>();
+        var reasons = new ArrayList<>(node.stalls());
         if (quorum != null && !quorum.mayVote()) {
             reasons.add((quorum.needsOperator() ? "" : "may not vote yet: ") + quorum.waitingFor());
         }

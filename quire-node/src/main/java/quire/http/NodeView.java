@@ -1,5 +1,6 @@
 package quire.http;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -55,6 +56,9 @@ public interface NodeView {
     long peerSentBytes();
 
     GroupStats groups();
+
+    /** A sentence for each event loop that is stuck, and for the group coordinator if it is. */
+    List<String> stalls();
 
     /** By node id. They are all that a node knows of its cluster until one of them has answered. */
     SortedMap<Integer, Address> controllers();

@@ -2,6 +2,7 @@ package quire.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +27,7 @@ import quire.http.NodeView;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
 import quire.kafka.KafkaStats;
+import quire.kafka.Progress;
 import quire.kafka.QuorumView;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
@@ -49,6 +52,7 @@ public final class Node implements NodeView {
     private final @Nullable Voter voter;
     private final Groups groups;
     private final KafkaServer kafka;
+    private final StallWatch stallWatch = new StallWatch(this::progress);
     private final HttpServer http;
 
     private Node(NodeConfig config) throws IOException {
@@ -69,6 +73,16 @@ public final class Node implements NodeView {
         this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
         this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
         host.start(voter);
+        stallWatch.start();
+    }
+
+    private List<Progress> progress() {
+        return Stream.concat(kafka.progress().stream(), Stream.of(groups.progress()))
+                .toList();
+    }
+
+    KafkaServer kafka() {
+        return kafka;
     }
 
     private TlsLibrary tlsLibrary() {
@@ -117,6 +131,7 @@ public final class Node implements NodeView {
             await(CONTROLLER_HANDOVER, engine -> engine.controllerId() != config.id());
         }
         await(FAREWELL, _ -> kafka.stats().connections() == 0);
+        stallWatch.close();
         kafka.close();
         groups.close();
         http.close();
@@ -182,6 +197,11 @@ public final class Node implements NodeView {
     @Override
     public KafkaStats clients() {
         return kafka.stats();
+    }
+
+    @Override
+    public List<String> stalls() {
+        return stallWatch.stalls();
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,37 @@ class NodeTest {
     void aNodeWithNoMetadataDoesNotSayThatThereAreNoTopics(@TempDir Path data) throws Exception {
         assertThat(askANodeThatHearsNoController(data, "/api/cluster").body())
                 .contains("\"topics\":null", "\"partitions\":null");
+    }
+
+    @Test
+    void aNodeWhoseEventLoopIsStuckSaysSoAndIsNotReady(@TempDir Path data) throws Exception {
+        Address address = freeAddress();
+        var absent = NodeConfig.parseControllers("1@127.0.0.1:1,2@127.0.0.1:5,3@127.0.0.1:9");
+        Node node = Node.start(new NodeConfig(4, data, address, absent, Settings.DEFAULTS));
+        var ready = HttpRequest.newBuilder(URI.create("http://%s:%d/health/ready".formatted(HOST, address.httpPort())))
+                .build();
+        var release = new CompletableFuture<Void>();
+
+        try (var http = HttpClient.newHttpClient()) {
+            node.kafka().loops().getFirst().execute(release::join);
+            awaitStalls(node, 1);
+            var response = http.send(ready, HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).isEqualTo(503);
+            assertThat(response.body()).contains("the clients' event loop 1 has been stuck");
+
+            release.complete(null);
+            awaitStalls(node, 0);
+        } finally {
+            release.complete(null);
+            node.stop();
+        }
+    }
+
+    private static void awaitStalls(Node node, int count) throws InterruptedException {
+        for (int tries = 0; node.stalls().size() != count; tries++) {
+            assertThat(tries).as("looks at %s", node.stalls()).isLessThan(1200);
+            Thread.sleep(50);
+        }
     }
 
     private static HttpResponse<String> askANodeThatHearsNoController(Path data, String path) throws Exception {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +38,8 @@ public final class BacklogReads implements ReadScheduler {
         final int cost;
         final Consumer consumer;
         final Read<List<CommittedBatch>> read;
-        final CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
+        /** Let go of once it has run: after going on credit, the fetch keeps its place in the queue for a long time. */
+        volatile CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
 
         Fetch(String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
             this.tenant = tenant;
@@ -54,12 +56,13 @@ public final class BacklogReads implements ReadScheduler {
                 }
                 return batches;
             });
+            result = CompletableFuture.completedFuture(List.of());
         }
     }
 
     private record Waiting(
             String tenant,
-            CompletableFuture<?> result,
+            BooleanSupplier isDone,
             Runnable read,
             @Nullable Fetch fetch) {}
 
@@ -91,7 +94,7 @@ public final class BacklogReads implements ReadScheduler {
     public <T> CompletableFuture<T> submit(String tenant, int cost, Read<T> read) {
         CompletableFuture<T> result = new CompletableFuture<>();
         synchronized (this) {
-            waiting.add(tenant, new Waiting(tenant, result, () -> complete(result, read), null), cost);
+            waiting.add(tenant, new Waiting(tenant, result::isDone, () -> complete(result, read), null), cost);
             bytesRead += Math.max(0, cost - READ_COST);
         }
         dispatch();
@@ -112,14 +115,16 @@ public final class BacklogReads implements ReadScheduler {
     CompletableFuture<List<CommittedBatch>> fetch(
             String tenant, int cost, Consumer consumer, Read<List<CommittedBatch>> read) {
         Fetch fetch = new Fetch(tenant, cost, consumer, read);
+        CompletableFuture<List<CommittedBatch>> result = fetch.result;
         synchronized (this) {
             if (!tryOnCredit(fetch)) {
-                waiting.add(tenant, new Waiting(tenant, fetch.result, () -> fetch.run(false), fetch), cost);
+                waiting.add(
+                        tenant, new Waiting(tenant, () -> fetch.result.isDone(), () -> fetch.run(false), fetch), cost);
                 unstarted.add(fetch);
             }
         }
         dispatch();
-        return fetch.result;
+        return result;
     }
 
     synchronized boolean hasEarned(Consumer consumer) {
@@ -226,7 +231,7 @@ public final class BacklogReads implements ReadScheduler {
 
     /** False if it has gone on credit, or is no longer wanted. */
     private boolean claim(Waiting next) {
-        return (next.fetch == null || unstarted.remove(next.fetch)) && !next.result.isDone();
+        return (next.fetch == null || unstarted.remove(next.fetch)) && !next.isDone.getAsBoolean();
     }
 
     private void spendCredit(Fetch fetch) {

@@ -2,6 +2,7 @@ package quire.broker.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quire.broker.history.ReadScheduler.Read;
 import quire.model.CommittedBatch;
 import quire.model.Ticks;
 
@@ -70,6 +72,25 @@ class BacklogReadsTest {
             }
             reads.tick();
         }
+    }
+
+    @Test
+    void aReadThatHasGoneOnCreditLeavesNoBatchesAtItsPlaceInTheQueue() {
+        List<WeakReference<?>> results = new ArrayList<>();
+        Read<List<CommittedBatch>> oneBatch = () -> {
+            List<CommittedBatch> batches = List.of(new CommittedBatch(0, 0, 0, new byte[MIB]));
+            results.add(new WeakReference<>(batches));
+            return batches;
+        };
+        for (int i = 0; i < 10_000; i++) {
+            reads.submit("tenant", MIB, () -> now += 2 * MILLI);
+        }
+        reads.fetch("tenant", MIB, new BacklogReads.Consumer(0, 0, () -> hotEnd * MIB), oneBatch);
+
+        runFor(1);
+        System.gc();
+
+        assertThat(results).hasSize(1).allMatch(result -> result.refersTo(null));
     }
 
     @Test

@@ -9,7 +9,7 @@ import quire.model.Catalog;
 import quire.model.Topic;
 
 /** A topic as a request gives it: by name, or in newer versions by id alone. */
-record TopicRef(String name, Uuid id) {
+record TopicRef(String name, Uuid id) implements Comparable<TopicRef> {
     static TopicRef named(String name) {
         return new TopicRef(name, Uuid.ZERO_UUID);
     }
@@ -33,5 +33,12 @@ record TopicRef(String name, Uuid id) {
 
     boolean isById() {
         return TopicIds.isGiven(id);
+    }
+
+    /** Without an order, a hash table would take quadratic time over topics that a client has made to hash alike. */
+    @Override
+    public int compareTo(TopicRef other) {
+        int byName = name.compareTo(other.name);
+        return byName != 0 ? byName : id.compareTo(other.id);
     }
 }

@@ -23,6 +23,7 @@ import quire.broker.ServingState;
 import quire.groups.limits.GroupMemory;
 import quire.kafka.Caller;
 import quire.kafka.InternalTopics;
+import quire.kafka.Progress;
 import quire.model.Topic;
 
 /**
@@ -169,6 +170,11 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         return broker.servingState() == ServingState.SERVING
                 ? broker.cluster().topology().journal(journal).leader() == broker.nodeId()
                 : broker.led(journal) != null;
+    }
+
+    public Progress progress() {
+        Shards running = shards;
+        return new Progress("group coordinator", running == null ? Progress.IDLE : running.step());
     }
 
     private @Nullable Topic shardTopic() {

@@ -251,4 +251,8 @@ public final class Shards implements Broker.Listener, AutoCloseable {
             this.journal = journal;
         }
     }
+
+    long step() {
+        return library.scheduler().step();
+    }
 }

@@ -16,6 +16,7 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorEventProcessor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.kafka.Progress;
 import quire.model.Quota;
 import quire.model.Topic;
 
@@ -43,11 +44,13 @@ public final class FairScheduler implements CoordinatorEventProcessor {
     private final Queue<Lane> retiring = new ArrayDeque<>();
     private final Queue<CoordinatorEvent> reports = new ArrayDeque<>();
     private boolean closed;
+    private volatile long step = Progress.IDLE;
 
     // These belong to the thread.
     private final Queue<CoordinatorEvent> followUps = new ArrayDeque<>();
     private @Nullable Lane current;
     private long sleepNanos;
+    private long steps;
 
     /** @param logBytesPerSecond for a tenant. {@link Quota#UNLIMITED} leaves it unpaced. */
     public FairScheduler(ToLongFunction<String> logBytesPerSecond) {
@@ -56,6 +59,11 @@ public final class FairScheduler implements CoordinatorEventProcessor {
 
     public void start() {
         thread.start();
+    }
+
+    /** Any thread. See {@link Progress#step}. */
+    public long step() {
+        return step;
     }
 
     /** For work that is bounded by other means, and can't be refused. */
@@ -159,12 +167,15 @@ public final class FairScheduler implements CoordinatorEventProcessor {
     }
 
     private void runLogged(Runnable task) {
+        step = steps++;
         try {
             task.run();
             runEvents();
         } catch (RuntimeException | LinkageError | StackOverflowError e) {
             LOG.error("Consumer groups on this node may be unavailable after an unexpected failure", e);
         }
+        // Not reached if an error ends the thread, which then counts as stuck.
+        step = Progress.IDLE;
     }
 
     /** False once closed. */

@@ -2,9 +2,12 @@ package quire.kafka.admin;
 
 import static quire.kafka.admin.Setting.fixed;
 
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -25,6 +28,15 @@ import quire.model.Topic;
 
 /** Builds one DescribeConfigs response. Topics share the entries for their defaults, since tools ask about them all. */
 final class ConfigReport {
+    /** A hash table would take quadratic time over resources that a client has made to hash alike. */
+    private static final Comparator<DescribeConfigsResource> BY_QUESTION = Comparator.comparing(
+                    DescribeConfigsResource::resourceName)
+            .thenComparing(DescribeConfigsResource::resourceType)
+            .thenComparing(
+                    DescribeConfigsResource::configurationKeys,
+                    Comparator.nullsFirst((some, others) ->
+                            Arrays.compare(some.toArray(String[]::new), others.toArray(String[]::new))));
+
     private final SyncedTopics topics;
     private final KafkaConfig config;
     private final DescribeConfigsRequestData request;
@@ -39,7 +51,7 @@ final class ConfigReport {
     DescribeConfigsResponseData build() {
         return new DescribeConfigsResponseData()
                 .setResults(request.resources().stream()
-                        .distinct()
+                        .filter(new TreeSet<>(BY_QUESTION)::add)
                         .map(this::describe)
                         .toList());
     }

@@ -18,10 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaStats;
+import quire.kafka.Progress;
 import quire.pacing.PacedIo;
 import quire.security.Tls;
 import quire.security.admission.GuardedPort;
@@ -111,6 +113,14 @@ public final class ClientPort {
                 sum(loop -> loop.counters.bytesOut.get()),
                 sum(loop -> loop.counters.dropped.get()),
                 sum(loop -> loop.counters.throttled.sum()));
+    }
+
+    public List<Progress> progress() {
+        List<Loop> all = loops();
+        return IntStream.range(0, all.size())
+                .mapToObj(index -> new Progress(
+                        "clients' event loop " + (index + 1), all.get(index).seconds()))
+                .toList();
     }
 
     private long sum(ToLongFunction<Loop> figure) {

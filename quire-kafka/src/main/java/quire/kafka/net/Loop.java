@@ -55,7 +55,7 @@ public final class Loop implements Executor {
     private final Queue<Connection> needAttention = new ArrayDeque<>();
     private final Set<Connection> connections = new HashSet<>();
     private boolean inTurn;
-    private long seconds;
+    private volatile long seconds;
 
     Loop(EventLoop eventLoop, ByteBufAllocator allocator, KafkaConfig config) {
         this.eventLoop = eventLoop;

@@ -1,5 +1,6 @@
 package quire.kafka.produce;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -22,7 +23,16 @@ final class RefusedBatches {
     private static final long MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(MEMORY_MILLIS);
     private static final int MAX_REMEMBERED = 10_000;
 
-    private record Key(PartitionRef partition, long producerId, short epoch) {
+    /** A client can choose keys that all hash alike, and a hash table stays quick only if it can sort them. */
+    private record Key(PartitionRef partition, long producerId, short epoch) implements Comparable<Key> {
+        @Override
+        public int compareTo(Key other) {
+            return Comparator.comparing(Key::partition)
+                    .thenComparingLong(Key::producerId)
+                    .thenComparingInt(Key::epoch)
+                    .compare(this, other);
+        }
+
         Key(PartitionRef partition, byte[] batch) {
             this(partition, Batches.producerId(batch), Batches.producerEpoch(batch));
         }

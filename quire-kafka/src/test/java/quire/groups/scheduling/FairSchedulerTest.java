@@ -12,6 +12,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorEvent;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.kafka.Progress;
 import quire.model.Quota;
 
 class FairSchedulerTest {
@@ -44,6 +45,23 @@ class FairSchedulerTest {
 
         busy.getLast().join();
         assertThat(done).containsExactly("busy0", "quiet", "busy1", "busy2", "busy3", "busy4");
+    }
+
+    @Test
+    void itsStepChangesFromTaskToTaskButNotWithinOne() {
+        assertThat(scheduler.step()).isEqualTo(Progress.IDLE);
+        List<Long> steps = new CopyOnWriteArrayList<>();
+        Runnable task = () -> steps.addAll(List.of(scheduler.step(), scheduler.step()));
+        run("busy", task);
+        CompletableFuture<Void> last = run("busy", task);
+
+        scheduler.start();
+
+        last.join();
+        assertThat(steps)
+                .doesNotContain(Progress.IDLE)
+                .containsExactly(steps.get(0), steps.get(0), steps.get(2), steps.get(2));
+        assertThat(steps.get(0)).isNotEqualTo(steps.get(2));
     }
 
     @Test
