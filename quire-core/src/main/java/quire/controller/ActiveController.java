@@ -100,7 +100,7 @@ final class ActiveController {
         this.auditor = new PieceAuditor(state, network);
         this.mover = new PartitionMover(state, network);
         this.policy = new MovePolicy(state, detector, mover);
-        this.pool = new JournalPool(config.pool());
+        this.pool = new JournalPool(config.pool(), detector::hasKeptUp);
         this.planner = new ReassignmentPlanner(detector, pool, policy);
         this.elector = new LeaderElector(detector, policy);
         this.topicNames = new TopicNameGuard(state);
@@ -144,7 +144,8 @@ final class ActiveController {
         }
         switch (message) {
             case Pong pong -> {
-                detector.answered(node, pong.stopping());
+                detector.answered(node, pong.stopping(), pong.version(), state.version());
+                registrar.explainIfStale(node);
                 mover.noteRoom(node.id(), pong.report().hasRoom());
                 planner.report(node.id(), pong.report());
                 topicNames.nodeHas(node.id(), pong.version());

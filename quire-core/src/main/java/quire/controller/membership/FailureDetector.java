@@ -15,6 +15,14 @@ import quire.model.Ticks;
 public final class FailureDetector {
     private static final int LAST_CHANCE_TICKS = Ticks.ofMillis(600);
     private static final int STRAGGLER_TICKS = 5 * Ticks.PER_SECOND;
+
+    /** Time for a node to ask each of three voters in turn, and for writes to resume within 10 s of a failover to it. */
+    private static final int STALE_TICKS = 4 * Ticks.PER_SECOND;
+
+    /** The most that a gap between two answers counts towards that, since a node that was paused has had no chance. */
+    private static final int MAX_GAP_TICKS = 4;
+
+    private static final int FIRST_METADATA_TICKS = 30 * Ticks.PER_SECOND;
     private static final int COLD_SECONDS = 6;
     private static final int FIRST_PROBATION_TICKS = 2 * Ticks.PER_SECOND;
     private static final int MAX_PROBATION_TICKS = 60 * Ticks.PER_SECOND;
@@ -25,6 +33,12 @@ public final class FailureDetector {
         boolean answered;
         boolean refused;
         boolean stopping;
+
+        /** The controller's version when the node last kept up, and for how long the node has answered without it. */
+        long awaitedVersion;
+
+        long staleTicks;
+        boolean hasKeptUp;
 
         HeartbeatState(Member member, long tick) {
             this.member = member;
@@ -59,6 +73,31 @@ public final class FailureDetector {
         watch.stopping |= stopping;
     }
 
+    /** An answer alone shows no progress: a node that gets no metadata never learns what it is to lead. */
+    public void answered(NodeInfo node, boolean stopping, long itsVersion, long latestVersion) {
+        HeartbeatState watch = watch(node);
+        if (watch.awaitedVersion == 0) {
+            watch.awaitedVersion = latestVersion;
+        }
+        if (itsVersion >= watch.awaitedVersion) {
+            watch.awaitedVersion = latestVersion;
+            watch.staleTicks = 0;
+            watch.hasKeptUp = true;
+        } else {
+            watch.staleTicks += Math.min(silentTicks(node), MAX_GAP_TICKS);
+        }
+        answered(node, stopping);
+    }
+
+    public boolean isStale(NodeInfo node) {
+        return watch(node).staleTicks > STALE_TICKS;
+    }
+
+    /** Whether this controller has seen the node take in metadata, which shows that a voter can connect to it. */
+    public boolean hasKeptUp(NodeInfo node) {
+        return watch(node).hasKeptUp;
+    }
+
     /** It is still given time to answer a ping or two. */
     public void wasAlreadySilent(NodeInfo node, long ticks) {
         watch(node).heardTick = tick - Math.min(ticks, Math.max(0, silenceTicks - LAST_CHANCE_TICKS));
@@ -88,22 +127,23 @@ public final class FailureDetector {
 
     private Liveness judge(NodeInfo node, int patience) {
         HeartbeatState watch = watch(node);
-        if (watch.refused || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
+        if (watch.refused || isStale(node) || silentTicks(node) > (node.isRunning() ? patience : silenceTicks / 2)) {
             return Liveness.FENCED;
         }
-        if (!watch.answered) {
+        // One that an earlier controller fenced may have been stale.
+        if (!watch.answered || (!node.isRunning() && awaitsFirstMetadata(node))) {
             return node.liveness();
         }
         return watch.stopping ? Liveness.STOPPING : Liveness.LIVE;
     }
 
     public boolean isGoneForGood(NodeInfo node) {
-        return !node.isRunning() && silentTicks(node) > graceTicks;
+        return !node.isRunning() && Math.max(silentTicks(node), watch(node).staleTicks) > graceTicks;
     }
 
     /** After an outage, nodes don't all come back at the same moment. */
     public boolean mayBeStarting(NodeInfo node) {
-        return silentTicks(node) <= STRAGGLER_TICKS;
+        return silentTicks(node) <= STRAGGLER_TICKS && watch(node).staleTicks <= FIRST_METADATA_TICKS;
     }
 
     boolean heardWithin(NodeInfo node, int seconds) {
@@ -130,12 +170,20 @@ public final class FailureDetector {
 
     /** Whether it is worth moving work to the node when nothing forces a move. */
     public boolean isTrusted(NodeInfo node) {
-        return node.takesWork() && isResponsive(node) && !probations.isSittingOut(node.id(), tick);
+        return node.takesWork() && hasAnsweredLately(node) && !awaitsFirstMetadata(node) && !probations.isSittingOut(node.id(), tick);
     }
 
-    /** Whether it has answered lately. A node may be neither responsive nor yet fenced. */
+    /** Whether it has answered lately, with recent metadata. A node may be neither responsive nor yet fenced. */
     public boolean isResponsive(NodeInfo node) {
+        return hasAnsweredLately(node) && watch(node).staleTicks <= silenceTicks / 2;
+    }
+
+    private boolean hasAnsweredLately(NodeInfo node) {
         return watch(node).answered && silentTicks(node) <= silenceTicks / 2;
+    }
+
+    private boolean awaitsFirstMetadata(NodeInfo node) {
+        return watch(node).awaitedVersion > 0 && !watch(node).hasKeptUp;
     }
 
     boolean isOutOfReach(NodeInfo node) {

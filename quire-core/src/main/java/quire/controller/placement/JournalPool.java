@@ -1,5 +1,6 @@
 package quire.controller.placement;
 
+import java.util.function.Predicate;
 import static quire.model.JournalKind.GROUPS;
 import static quire.model.JournalKind.HOT;
 import static quire.model.JournalKind.QUIET;
@@ -34,11 +35,18 @@ public final class JournalPool {
     private record Planned(JournalKind kind, NodeInfo leader) {}
 
     private final PoolLayout layout;
+    private final Predicate<NodeInfo> isProven;
     private int lastWorkers;
     private int secondsUnchanged;
     private int secondsShort;
 
     public JournalPool(PoolLayout layout) {
+        this(layout, _ -> true);
+    }
+
+    /** @param isProven whether a node has shown that it can be reached */
+    public JournalPool(PoolLayout layout, Predicate<NodeInfo> isProven) {
+        this.isProven = isProven;
         this.layout = layout;
     }
 
@@ -71,7 +79,8 @@ public final class JournalPool {
         Topology topology = pending.topology();
         int quiet = missing(QUIET, topology, partitions);
         int hot = missing(HOT, topology, partitions);
-        if (quiet + hot == 0) {
+        // A newcomer is proven or fenced within seconds, and the next review makes up for the wait.
+        if (quiet + hot == 0 || (isShort(topology) && !workers(topology).stream().allMatch(isProven))) {
             return;
         }
         if (layout.width() == PoolLayout.ANY_WIDTH) {
