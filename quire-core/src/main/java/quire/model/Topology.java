@@ -75,10 +75,15 @@ public record Topology(SortedMap<Integer, NodeInfo> nodes, List<JournalRow> jour
 
     /** Whether a journal goes on without the node. Replicas on the move don't count: that can take hours, a few at a time. */
     public boolean isCatchingUp(int node) {
-        return journals.stream()
-                .filter(row -> row.hasLeader() && row.leaving() == JournalRow.NOBODY)
-                .anyMatch(row ->
-                        row.replicas().contains(node) && !inSyncNodes(row).contains(node));
+        return journals.stream().anyMatch(row -> goesOnWithout(row, node));
+    }
+
+    /** The same for one journal. */
+    public boolean goesOnWithout(JournalRow row, int node) {
+        return row.hasLeader()
+                && row.leaving() == JournalRow.NOBODY
+                && row.replicas().contains(node)
+                && !inSyncNodes(row).contains(node);
     }
 
     /** The nodes that are truly in sync now, leaving out members that have stopped but can't be removed yet. */

@@ -1,5 +1,6 @@
 package quire.controller.commit;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -15,6 +16,7 @@ public final class PendingCommit {
     private final Topology committed;
     private final SortedMap<Integer, NodeInfo> nodes;
     private final List<JournalRow> journals;
+    private final List<JournalRow> journalEdits = new ArrayList<>();
     private final Topology view;
     private final List<Change> otherChanges = new ArrayList<>();
     private final ByteWriter sizer = new ByteWriter();
@@ -53,7 +55,13 @@ public final class PendingCommit {
         otherChanges.add(new Change.RemoveNode(id));
     }
 
+    /** Every row that has been put, in order. A live view. */
+    public List<JournalRow> journalEdits() {
+        return Collections.unmodifiableList(journalEdits);
+    }
+
     public void put(JournalRow row) {
+        journalEdits.add(row);
         if (row.id() == journals.size()) {
             journals.add(row);
         } else {

@@ -1,5 +1,6 @@
 package quire.controller.election;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class LeaderElector {
     private final FailureDetector detector;
     private final LogComparisonElection logComparison;
     private final LeadershipLoad load;
+    private @Nullable LeadershipTally tally;
 
     public LeaderElector(FailureDetector detector, LeadershipLoad load) {
         this.detector = detector;
@@ -144,16 +146,21 @@ public final class LeaderElector {
     }
 
     private int best(JournalRow row, List<NodeInfo> candidates, PendingCommit pending) {
+        LeadershipTally sums = tallyOf(pending);
         Comparator<NodeInfo> preference = Comparator.comparing((NodeInfo node) -> !detector.isResponsive(node))
                 .thenComparing(node -> !node.takesWork())
-                .thenComparing(
-                        node -> detector.isCold(node) || pending.topology().isCatchingUp(node.id()))
-                .thenComparingDouble(node -> load.ifLeading(row, node.id(), pending.topology()))
+                .thenComparing(node -> detector.isCold(node) || sums.isCatchingUp(node.id()))
+                .thenComparingDouble(node -> load.ifLeading(row, node.id(), sums.weightLedBy(node.id())))
                 // Of equals, the one that will have fewer chances at the same leader's other journals.
-                .thenComparingLong(node -> pending.topology().journals().stream()
-                        .filter(other -> other.leader() == row.leader()
-                                && other.replicas().contains(node.id()))
-                        .count());
+                .thenComparingInt(node -> sums.heldOf(row.leader(), node.id()));
         return Collections.min(candidates, preference).id();
+    }
+
+    private LeadershipTally tallyOf(PendingCommit pending) {
+        if (tally == null || !tally.isOf(pending)) {
+            tally = new LeadershipTally(pending, load);
+        }
+        tally.update();
+        return tally;
     }
 }

@@ -1,11 +1,16 @@
 package quire.controller.election;
 
 import quire.model.JournalRow;
-import quire.model.Topology;
 
 /** All that an election knows of load. It chooses between candidates that are equally safe, so any answer is safe. */
-@FunctionalInterface
 public interface LeadershipLoad {
-    /** How heavily the node would be loaded if it led this journal too. Only for comparing one node with another. */
-    double ifLeading(JournalRow journal, int node, Topology topology);
+    /** How heavy the journal is beside the others: the average one weighs 1. */
+    double weightOf(JournalRow journal);
+
+    /**
+     * How heavily the node would be loaded if it led this journal too. Only for comparing one node with another.
+     *
+     * @param led the weight of those that it leads already
+     */
+    double ifLeading(JournalRow journal, int node, double led);
 }

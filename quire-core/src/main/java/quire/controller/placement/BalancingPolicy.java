@@ -2,7 +2,6 @@ package quire.controller.placement;
 
 import quire.controller.commit.PendingCommit;
 import quire.controller.election.LeadershipLoad;
-import quire.model.JournalRow;
 import quire.model.Topology;
 import quire.protocol.NodeReport;
 
@@ -17,9 +16,6 @@ public interface BalancingPolicy extends LeadershipLoad {
 
     /** Ends a second of reports. Called before anything moves in that second. */
     void measure(Topology topology);
-
-    /** How heavy the journal is beside the others: the average one weighs 1. */
-    double weightOf(JournalRow journal);
 
     /**
      * Called once a second while there are journals, after repair has had its turn.

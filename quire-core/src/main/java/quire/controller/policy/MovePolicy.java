@@ -264,11 +264,7 @@ public final class MovePolicy implements BalancingPolicy {
     }
 
     @Override
-    public double ifLeading(JournalRow journal, int node, Topology topology) {
-        double led = topology.journals().stream()
-                .filter(row -> row.leader() == node)
-                .mapToDouble(this::weightOf)
-                .sum();
+    public double ifLeading(JournalRow journal, int node, double led) {
         return mustNotLead(node, journal.kind())
                 ? Double.MAX_VALUE
                 : (led + weightOf(journal)) / (1 - slowNodes.handicap(node));
