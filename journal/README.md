@@ -183,3 +183,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [keys-without-an-order](keys-without-an-order.md): requests whose keys hashed alike held a thread for seconds
 - [answering-pings-is-not-working](answering-pings-is-not-working.md): a node that got no metadata was given journals, and kept them
 - [failover-with-many-journals](failover-with-many-journals.md): choosing leaders took time quadratic in the number of journals
+- [replacing-a-frozen-node](replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals

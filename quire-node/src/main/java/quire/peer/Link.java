@@ -98,13 +98,18 @@ final class Link {
         return failure instanceof ConnectException && !(failure instanceof ConnectTimeoutException);
     }
 
-    /** The node has greeted us on a connection. One to an earlier incarnation is dead, whatever TCP believes. */
-    void offer(Channel greeted, Member from) {
-        if (channel != null && channel != greeted && peer != null && !peer.equals(from)) {
+    /** A connection to an earlier incarnation is dead, whatever TCP believes: a frozen process's machine still answers. */
+    void closeUnlessTo(Member current) {
+        if (channel != null && peer != null && !peer.equals(current)) {
             Channel stale = channel;
             channel = null;
+            discardPending();
             stale.close();
         }
+    }
+
+    /** The node has greeted us on a connection. */
+    void offer(Channel greeted, Member from) {
         if (channel == null) {
             use(greeted);
         }

@@ -109,9 +109,22 @@ public final class PeerLinks implements Network {
 
     public void topologyChanged(Topology newTopology) {
         topology = newTopology;
-        topology.nodes().values().stream()
-                .filter(node -> node.isRunning() || !addresses.containsKey(node.id()))
-                .forEach(node -> addresses.put(node.id(), node.address()));
+        for (NodeInfo node : topology.nodes().values()) {
+            if (node.isRunning() || !addresses.containsKey(node.id())) {
+                Address before = addresses.put(node.id(), node.address());
+                // Its greeting may have come while this node still took it for a duplicate.
+                if (before != null && !before.equals(node.address())) {
+                    closeStaleLinks(node.member());
+                }
+            }
+        }
+    }
+
+    /** On every lane, since there are some that the new incarnation never dials. */
+    private void closeStaleLinks(Member current) {
+        for (Message.Lane lane : Message.Lane.values()) {
+            link(current.node(), lane).closeUnlessTo(current);
+        }
     }
 
     @Override
@@ -214,6 +227,7 @@ public final class PeerLinks implements Network {
         if (known == null || !known.isRunning() || known.address().equals(greeting.address())) {
             identities.linked(channel, greeting.from());
             addresses.put(from, greeting.address());
+            closeStaleLinks(greeting.from());
             link(from, greeting.lane()).offer(channel, greeting.from());
         } else if (greeting.lane() == Message.Lane.CONTROL) {
             duplicates.put(greeting.from(), channel);

@@ -1,5 +1,6 @@
 package quire.peer;
 
+import quire.model.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +81,44 @@ class PeerLinksTest {
 
         restarted.sendUntil(1, one, "2/21 " + PULL);
         one.sendUntil(2, restarted, "1/10 " + PULL);
+    }
+
+    @Test
+    void aReplacementThatGreetsOnOneLaneTakesOverThemAll() throws Exception {
+        Peer one = leaderOfAHotJournalThatHasReached(new Peer(2, 20, 5));
+        Peer replacement = new Peer(2, 21, 5, freeAddress());
+
+        replacement.sendUntil(1, one, "2/21 " + PULL);
+        one.links.send(2, append(0, 1, 100));
+
+        replacement.await("append 0/1");
+    }
+
+    @Test
+    void soDoesOneThatIsKnownOnlyFromTheMetadata() throws Exception {
+        Peer one = leaderOfAHotJournalThatHasReached(new Peer(2, 20, 5));
+        Address elsewhere = freeAddress();
+        Peer replacement = new Peer(2, 21, 5, elsewhere);
+        var registered = new NodeInfo(new Member(2, 21, 0), elsewhere, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
+
+        one.loop.execute(() -> one.links.topologyChanged(
+                new Topology(new TreeMap<>(Map.of(2, registered)), List.of(row(0, JournalKind.HOT)))));
+        one.links.send(2, append(0, 1, 100));
+
+        replacement.await("append 0/1");
+    }
+
+    /** The follower's sockets stay open afterwards, as a frozen process's do. */
+    private Peer leaderOfAHotJournalThatHasReached(Peer follower) throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        one.loop.execute(() -> one.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
+        one.links.send(2, append(0, 0, 100));
+        follower.await("append 0/0");
+        // The answer follows the follower's greeting on the same connection.
+        follower.loop.execute(() -> follower.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
+        follower.links.send(1, append(0, 9, 100));
+        one.await("append 0/9");
+        return one;
     }
 
     @Test
@@ -236,9 +275,13 @@ class PeerLinksTest {
         private final PeerLinks links;
 
         Peer(int id, long incarnation, long clusterId) throws IOException {
+            this(id, incarnation, clusterId, address(id));
+        }
+
+        Peer(int id, long incarnation, long clusterId, Address address) throws IOException {
             this.clusterId = clusterId;
             this.links = new PeerLinks(
-                    loop, new Member(id, incarnation, 0), address(id), "127.0.0.1", null, addresses, this);
+                    loop, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
         }
