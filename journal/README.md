@@ -184,3 +184,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [answering-pings-is-not-working](answering-pings-is-not-working.md): a node that got no metadata was given journals, and kept them
 - [failover-with-many-journals](failover-with-many-journals.md): choosing leaders took time quadratic in the number of journals
 - [replacing-a-frozen-node](replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals
+- [a-voter-of-a-lost-history](a-voter-of-a-lost-history.md): a controller kept metadata whose loss had been accepted, and brought it back when it led

@@ -228,6 +228,10 @@ final class ActiveController {
             return;
         }
         decisionDue = false;
+        if (history.awaitsLaterTerm()) {
+            quorum.skipTo(state.lineage().era().term());
+            return;
+        }
         PendingCommit pending = new PendingCommit(state.topology());
         if (state.clusterId() == 0) {
             pending.add(new Change.Founded(clusterId));

@@ -18,7 +18,7 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped) {
      * The time since an operator last accepted the loss of metadata.
      *
      * @param number 0 if none ever has. Otherwise it is above every earlier era and epoch, and epochs go on from it.
-     * @param term the quorum's, when it began
+     * @param term the quorum's when it began, or the one that it was then to skip to
      * @param forkedJournals those that had already gone on without the nodes that knew the lost history
      */
     public record Era(int number, long term, List<Integer> forkedJournals) {

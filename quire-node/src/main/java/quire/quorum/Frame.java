@@ -13,7 +13,7 @@ import quire.model.Coded;
  *
  * <pre>
  * byte size field
- *    0    2 format     0x5102
+ *    0    2 format     0x5103
  *    2    1 kind
  *    3    4 from
  *    7    4 to
@@ -56,7 +56,7 @@ record Frame(Kind kind, int from, int to, long clusterId, long token, byte[] bod
     static final byte[] EMPTY = new byte[0];
     static final int HEADER_BYTES = 31;
     private static final int FROM_OFFSET = 3;
-    private static final short FORMAT = 0x5102;
+    private static final short FORMAT = 0x5103;
     private static final int MAX_BODY_BYTES = 2 * RatisSettings.MAX_ENTRY_BYTES;
 
     Frame refusal() {

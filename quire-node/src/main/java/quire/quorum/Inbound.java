@@ -1,5 +1,6 @@
 package quire.quorum;
 
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -100,7 +101,7 @@ final class Inbound {
                     .build();
         }
         lastAppend.get(BUSY_AFTER_MILLIS, TimeUnit.MILLISECONDS);
-        if (contradictsCommitted(request)) {
+        if (contradictsCommitted(request) || contradictsHeld(request)) {
             trouble.diverged();
             throw new IOException("The leader's log contradicts entries committed here");
         }
@@ -114,6 +115,19 @@ final class Inbound {
         LogEnd committed = log.committed();
         LogEnd theirs = LocalLog.of(request.getPreviousLog());
         return theirs.index() <= committed.index() && theirs.term() > committed.term();
+    }
+
+    /** Ratis would acknowledge such an entry, and keep its own. It takes a term that was used twice: see {@link Provenance}. */
+    private boolean contradictsHeld(AppendEntriesRequestProto request) throws IOException {
+        for (LogEntryProto theirs : request.getEntriesList()) {
+            LogEntryProto ours = log.division().getRaftLog().get(theirs.getIndex());
+            if (ours != null
+                    && ours.getTerm() == theirs.getTerm()
+                    && !ours.getStateMachineLogEntry().getLogData().equals(theirs.getStateMachineLogEntry().getLogData())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private synchronized Frame install(Frame frame)

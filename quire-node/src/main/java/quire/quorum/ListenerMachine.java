@@ -39,6 +39,8 @@ final class ListenerMachine extends BaseStateMachine {
     private volatile LogEnd latestSnapshot = LogEnd.NONE;
     private volatile @Nullable QuorumLeadership leadership;
     private volatile boolean installing;
+    private volatile Provenance provenance = Provenance.UNKNOWN;
+    private volatile boolean diverged;
     private long bytesUntilSnapshot = MIN_BYTES_BETWEEN_SNAPSHOTS;
 
     ListenerMachine(SerialListener listener, Snapshots snapshots, Gatekeeper keeper, Trouble trouble) {
@@ -99,7 +101,8 @@ final class ListenerMachine extends BaseStateMachine {
             return;
         }
         byte[] state = snapshots.read(covered).orElseThrow(() -> new IOException("A snapshot fails its checksum"));
-        listener.restore(state);
+        provenance = Provenance.of(state);
+        listener.restore(Provenance.contentOf(state));
         setLastAppliedTermIndex(TermIndex.valueOf(covered.term(), covered.index()));
         bytesUntilSnapshot = Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, state.length);
     }
@@ -127,7 +130,14 @@ final class ListenerMachine extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
-        listener.apply(command);
+        Provenance origin = Provenance.of(command);
+        if (diverged || !provenance.leadsTo(origin)) {
+            diverged = true;
+            trouble.diverged();
+        } else {
+            listener.apply(Provenance.contentOf(command));
+            provenance = origin.appliedAt(entry.getIndex());
+        }
         bytesUntilSnapshot -= command.length;
         notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
         return CompletableFuture.completedFuture(Message.EMPTY);
@@ -146,11 +156,11 @@ final class ListenerMachine extends BaseStateMachine {
     /** Takes one once the log has grown by about a snapshot's size, so snapshots at most double what is written. */
     @Override
     public long takeSnapshot() {
-        if (bytesUntilSnapshot > 0 || installing) {
+        if (bytesUntilSnapshot > 0 || installing || diverged) {
             return RaftLog.INVALID_LOG_INDEX;
         }
         LogEnd covered = LocalLog.of(getLastAppliedTermIndex());
-        byte[] state = listener.snapshot();
+        byte[] state = provenance.before(listener.snapshot());
         bytesUntilSnapshot = Math.max(MIN_BYTES_BETWEEN_SNAPSHOTS, state.length);
         try {
             snapshots.write(covered, state);
@@ -165,8 +175,8 @@ final class ListenerMachine extends BaseStateMachine {
     @Override
     public void notifyLeaderReady() {
         QuorumLeadership current = leadership;
-        if (current != null && !current.hasEnded()) {
-            listener.leading(new Proposer(current), keeper.clusterId());
+        if (current != null && !current.hasEnded() && !diverged) {
+            listener.leading(new Proposer(current, provenance.ofNewLeader()), keeper.clusterId());
         }
     }
 

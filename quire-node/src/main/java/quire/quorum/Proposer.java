@@ -37,6 +37,7 @@ final class Proposer {
     private static final long HANDOVER_MILLIS = 1000;
 
     private final QuorumLeadership leadership;
+    private final Provenance provenance;
     private final RaftServer.Division division;
     private final ClientId clientId = ClientId.randomId();
     private final Map<CompletableFuture<Void>, Timestamp> unanswered = new ConcurrentHashMap<>();
@@ -45,7 +46,8 @@ final class Proposer {
 
     private volatile Timestamp lastCommit = Timestamp.currentTime();
 
-    Proposer(QuorumLeadership leadership) {
+    Proposer(QuorumLeadership leadership, Provenance provenance) {
+        this.provenance = provenance;
         this.leadership = leadership;
         this.division = leadership.division();
         leadership.onEnd(() -> {
@@ -78,6 +80,10 @@ final class Proposer {
                         .join()));
     }
 
+    void skipTo(long term) {
+        enqueue(() -> leadership.skipTo(term));
+    }
+
     /** Gives up the term if it is getting nowhere. */
     void check() {
         if (leadership.isCutOff()) {
@@ -107,7 +113,7 @@ final class Proposer {
                 .setServerId(division.getId())
                 .setGroupId(RatisSettings.GROUP)
                 .setCallId(CallId.getAndIncrement())
-                .setMessage(Message.valueOf(ByteString.copyFrom(command)))
+                .setMessage(Message.valueOf(ByteString.copyFrom(provenance.before(command))))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {

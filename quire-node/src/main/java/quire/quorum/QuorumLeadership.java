@@ -172,6 +172,11 @@ final class QuorumLeadership {
                 .max(Comparator.comparingLong(FollowerInfo::getMatchIndex));
     }
 
+    /** As if a follower had reached that term: Ratis steps down into it, and the others learn of it at the election. */
+    void skipTo(long laterTerm) {
+        feeds.getFirst().onFollowerTerm(laterTerm);
+    }
+
     void end() {
         ended.complete(null);
         completeConfirmations();

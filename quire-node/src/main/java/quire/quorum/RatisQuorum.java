@@ -113,6 +113,14 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
     }
 
     @Override
+    public void skipTo(long term) {
+        Proposer proposer = listener.proposer();
+        if (proposer != null) {
+            proposer.skipTo(term);
+        }
+    }
+
+    @Override
     public int self() {
         return config.nodeId();
     }
@@ -200,7 +208,7 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
                 fatal(String.valueOf(e.getMessage()));
             } catch (IOException | RuntimeException e) {
                 String why = diverged
-                        ? "its log holds a history whose loss an operator has accepted, and is being fetched again"
+                        ? "its log holds a history that the other controllers have gone on without, and is being fetched again"
                         : "the controller's log failed, and is being opened again: " + e.getMessage();
                 boolean repeated = why.equals(whyNotRunning) && began.elapsedTimeMs() < QUIET_WAIT_MILLIS;
                 if (!repeated && !stopping.get()) {

@@ -72,7 +72,7 @@ final class VoterDisk {
         }
         VoterDisk disk = new VoterDisk(directory, identity);
         if (diverged) {
-            disk.discardAll("they hold a history whose loss the operator accepted");
+            disk.discardAll("they hold a history that the other controllers have gone on without");
         } else if (stored.isEmpty() && (Identity.exists(directory) || Files.exists(disk.group))) {
             disk.discardAll("the file that says whose they are is unreadable");
         }

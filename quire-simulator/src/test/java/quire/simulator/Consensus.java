@@ -227,6 +227,14 @@ final class Consensus {
         }
 
         @Override
+        public void skipTo(long laterTerm) {
+            if (leader == this && believesItLeads) {
+                term = Math.max(term, laterTerm);
+                stepDown();
+            }
+        }
+
+        @Override
         public int self() {
             return process.member.node();
         }

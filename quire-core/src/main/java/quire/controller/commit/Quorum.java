@@ -31,6 +31,9 @@ public interface Quorum {
     /** The same, for this heir only. */
     void handOverTo(int heir);
 
+    /** Ends this voter's term as leader, so that the next leader's is above the one given. */
+    void skipTo(long term);
+
     /** This voter's id. */
     int self();
 

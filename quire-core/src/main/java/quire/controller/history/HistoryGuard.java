@@ -105,8 +105,19 @@ public final class HistoryGuard {
 
     /** Whether loss has been accepted, here or in the quorum, and no commit says so yet. */
     public boolean isEraDue() {
-        return eraGivenUp == era()
-                || term / Quorum.TERMS_PER_LOSS > state.lineage().era().term() / Quorum.TERMS_PER_LOSS;
+        return eraGivenUp == era() || hasQuorumAcceptedLoss();
+    }
+
+    private boolean hasQuorumAcceptedLoss() {
+        return term / Quorum.TERMS_PER_LOSS > state.lineage().era().term() / Quorum.TERMS_PER_LOSS;
+    }
+
+    /**
+     * Whether loss was accepted at a controller, and the quorum's terms have yet to jump. Until they have, an absent voter's
+     * lost history could win an election, and undo all that was decided since.
+     */
+    public boolean awaitsLaterTerm() {
+        return term < state.lineage().era().term();
     }
 
     public boolean hasBegunTenure() {
@@ -142,7 +153,7 @@ public final class HistoryGuard {
                 state.version(),
                 era);
         pending.add(beginTenure());
-        pending.add(new Change.BeginEra(new Lineage.Era(era, term, forked)));
+        pending.add(new Change.BeginEra(new Lineage.Era(era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked)));
         pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         for (JournalRow row : pending.journals()) {
             // Whoever is left out of a forked journal's set copies it afresh.

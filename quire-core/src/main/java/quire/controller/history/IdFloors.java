@@ -1,5 +1,6 @@
 package quire.controller.history;
 
+import quire.controller.commit.Quorum;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -62,6 +63,12 @@ public final class IdFloors {
         long byClock = secondsSinceOrigin(wallMillis.getAsLong());
         boolean clockHelps = byClock > 0 && byClock + ERA_LEAD_SECONDS > knownEpoch;
         return Math.toIntExact(clockHelps ? Math.max(byClock, knownEpoch + 1L) : knownEpoch + jump(1 << 20));
+    }
+
+    /** The first term after a loss. The clock outranks an earlier acceptance that only absent voters know of. */
+    long termAbove(long term) {
+        return Quorum.TERMS_PER_LOSS
+                * Math.max(term / Quorum.TERMS_PER_LOSS + 1, secondsSinceOrigin(wallMillis.getAsLong()));
     }
 
     private long jump(long longest) {

@@ -1,0 +1,16 @@
+# Bug: a controller kept the lost history, and brought it back
+
+**Seen.** Four of five controllers were restored from a backup, and went on. The fifth returned, and the loss was accepted. When the fifth
+later came to lead, the cluster stopped again, and accepting that deleted every topic made since.
+
+**Cause.** The restored voters used a term again, so Raft took the fifth's entries for theirs. Its controller then dropped each later commit
+in silence. Accepting a loss at a halted controller didn't make the terms jump either, so the lost history could still win elections.
+
+**Fix.** Every command names its author, a random id for each term, and the command that the author began after (`Provenance`). A voter that
+is to apply one from another history, or is sent another entry than it holds at the same term and index, sets its files aside and fetches the
+log again. After a loss is accepted at a controller, nothing more is decided until the quorum has skipped to a term above all earlier ones.
+
+**Tests.** `VoterOfALostHistoryTest`. The simulator's quorum has one log, so it couldn't show this; it does take the jump.
+
+**Cost.** 24 bytes for each command and snapshot, and version 3 of the quorum's port. Earlier files are still read, but earlier versions can't
+read the new ones. Accepting a loss takes one more election, a second or two.

@@ -1,0 +1,90 @@
+package quire.quorum;
+
+import quire.controller.commit.Quorum;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Old copies of most voters use terms again, so the same term and index no longer mean the same entry. */
+class VoterOfALostHistoryTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void aVoterThatReturnsAfterTheOthersWentOnFromOldCopiesDoesNotVoteWithAnotherState() throws IOException {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.found();
+            voters.stop(voters.all());
+            Map<Integer, Path> backups = new HashMap<>();
+            for (int id : voters.allBut(5)) {
+                backups.put(id, voters.copyDisk(id));
+            }
+            voters.start(voters.all());
+            voters.commit("lost");
+            voters.awaitAgreement();
+            voters.stop(voters.all());
+
+            voters.forgetAcknowledged("lost");
+            for (int id : voters.allBut(5)) {
+                voters.replaceDisk(id, backups.get(id));
+            }
+            voters.start(voters.allBut(5));
+            voters.commit("since");
+            voters.commit("later");
+            voters.start(5);
+            voters.commit("last");
+            voters.await(
+                    "the fifth to vote and follow",
+                    () -> voters.status(5).mayVote() && voters.ledger(5).names().contains("last"));
+
+            assertThat(voters.ledger(5).names())
+                    .isEqualTo(voters.ledger(voters.leader()).names());
+        }
+    }
+
+    @Test
+    void aLongerLostHistoryIsGivenUpTooAndWinsNoElectionOnceTheTermsHaveJumped() throws IOException {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.found();
+            voters.stop(voters.all());
+            Map<Integer, Path> backups = new HashMap<>();
+            for (int id : voters.allBut(5)) {
+                backups.put(id, voters.copyDisk(id));
+            }
+            voters.start(voters.all());
+            for (int lost = 0; lost < 20; lost++) {
+                voters.commit("lost");
+                voters.forgetAcknowledged("lost");
+            }
+            voters.awaitAgreement();
+            voters.stop(voters.all());
+            for (int id : voters.allBut(5)) {
+                voters.replaceDisk(id, backups.get(id));
+            }
+            voters.start(voters.allBut(5));
+            voters.commit("since");
+
+            voters.await("the terms to jump", () -> {
+                int leader = voters.leader();
+                boolean hasJumped = voters.ledger(leader).leadingTerm > Quorum.TERMS_PER_LOSS;
+                if (!hasJumped) {
+                    voters.quorum(leader).skipTo(Quorum.TERMS_PER_LOSS);
+                }
+                return hasJumped;
+            });
+            voters.commit("later");
+            voters.awaitAgreement();
+            voters.stop(voters.allBut(5));
+            voters.start(voters.all());
+            voters.commit("last");
+
+            voters.awaitAgreement();
+            assertThat(voters.ledger(5).names()).doesNotContain("lost");
+        }
+    }
+}
