@@ -185,3 +185,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [failover-with-many-journals](failover-with-many-journals.md): choosing leaders took time quadratic in the number of journals
 - [replacing-a-frozen-node](replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals
 - [a-voter-of-a-lost-history](a-voter-of-a-lost-history.md): a controller kept metadata whose loss had been accepted, and brought it back when it led
+- [no-loss-to-accept](no-loss-to-accept.md): `controller accept-loss` denied a loss that `status` had just named

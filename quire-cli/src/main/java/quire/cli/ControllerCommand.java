@@ -1,5 +1,8 @@
 package quire.cli;
 
+import java.util.Objects;
+import java.util.Optional;
+import java.time.Duration;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +56,8 @@ final class ControllerCommand {
                     "Go on with the metadata that the running controllers have, though more was committed. A majority must be running.",
             footer = "%nExample:%n  quire controller accept-loss --yes")
     static final class AcceptLoss implements Callable<Integer> {
+        private static final Duration VERDICT_TIMEOUT = Duration.ofSeconds(30);
+
         @Option(names = "--yes", description = "Do it. Without this, only shows what is at stake.")
         boolean confirmed;
 
@@ -64,7 +69,10 @@ final class ControllerCommand {
 
         @Override
         public Integer call() throws IOException {
-            List<Voter> voters = Voter.of(api.cluster());
+            List<Voter> voters = Voter.of(Poll.forValue(VERDICT_TIMEOUT, () -> Optional.of(api.cluster()).filter(AcceptLoss::isSettled))
+                    .orElseThrow(() -> new CommandFailure(
+                            CommandFailure.UNREACHABLE,
+                            "no controller has said yet whether metadata is lost; see `quire status`, and try again")));
             List<Voter> waiting = voters.stream()
                     .filter(voter -> voter.status() != null && !voter.status().mayVote())
                     .toList();
@@ -98,6 +106,19 @@ final class ControllerCommand {
                     Map.of("nodes", told, "lossAccepted", true),
                     () -> "The controllers go on. Now check `quire status`, and start any node that has stopped.");
             return 0;
+        }
+
+        /**
+         * Only the leader of the quorum knows that the metadata has gone back, and only once it has checked. So while most
+         * may vote, an election, or a leader that is slow to answer, looks like no loss until a controller answers a node.
+         */
+        static boolean isSettled(ClusterReport cluster) {
+            List<Voter> voters = Voter.of(cluster);
+            List<QuorumStatus> running =
+                    voters.stream().map(Voter::status).filter(Objects::nonNull).toList();
+            return cluster.current()
+                    || running.stream().anyMatch(QuorumStatus::needsOperator)
+                    || running.stream().filter(QuorumStatus::mayVote).count() <= voters.size() / 2;
         }
 
         private static void requireThatItWouldHelp(List<Voter> voters, List<Voter> waiting) {

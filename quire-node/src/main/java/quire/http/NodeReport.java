@@ -1,5 +1,6 @@
 package quire.http;
 
+import quire.broker.ServingState;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,10 @@ public record NodeReport(
         Tls tls = node.tls();
         List<String> warnings = tls == null ? List.of() : tls.folder().warnings();
         reasons.addAll(tls == null ? List.of() : tls.folder().expired());
-        engine.notReady().stream().filter(reason -> !reasons.contains(reason)).forEach(reasons::add);
+        // A node that waits to be registered by controllers that wait for an operator has only the one thing to say.
+        if (quorum == null || !quorum.needsOperator() || engine.standing() != ServingState.STARTING) {
+            engine.notReady().stream().filter(reason -> !reasons.contains(reason)).forEach(reasons::add);
+        }
         long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
         return new NodeReport(node.broker().nodeId(), uptime, reasons, warnings, engine, quorum, node.storage());
     }
