@@ -7,7 +7,7 @@ took no writes until it was killed. Likewise, a follower that got no metadata co
 the answers, and not at the version of the metadata in them.
 
 **Fix.** A node that answers for 4 s without reaching a version that the controller had is fenced, and is told why, which its log and its
-readiness show. It stays fenced under the next controller too, until it has caught up. The pool doesn't grow while a newcomer has yet to show
+readiness show. One that was working and leads nothing is given 10 s. It stays fenced under the next controller too, until it has caught up. The pool doesn't grow while a newcomer has yet to show
 either way.
 
 **Tests.** `UndiallableNodeTest` and `PingedButStaleTest`. The random schedules did starve nodes of metadata, but never for long enough to

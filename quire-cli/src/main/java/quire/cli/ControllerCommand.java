@@ -1,11 +1,11 @@
 package quire.cli;
 
-import java.util.Objects;
-import java.util.Optional;
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,7 +69,8 @@ final class ControllerCommand {
 
         @Override
         public Integer call() throws IOException {
-            List<Voter> voters = Voter.of(Poll.forValue(VERDICT_TIMEOUT, () -> Optional.of(api.cluster()).filter(AcceptLoss::isSettled))
+            List<Voter> voters = Voter.of(Poll.forValue(
+                            VERDICT_TIMEOUT, () -> Optional.of(api.cluster()).filter(AcceptLoss::isSettled))
                     .orElseThrow(() -> new CommandFailure(
                             CommandFailure.UNREACHABLE,
                             "no controller has said yet whether metadata is lost; see `quire status`, and try again")));

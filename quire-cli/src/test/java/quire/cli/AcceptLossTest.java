@@ -64,7 +64,8 @@ class AcceptLossTest {
         List<?> nodes = IntStream.rangeClosed(1, 3)
                 .mapToObj(id -> controller(id, isDecided && hasGoneBack && id == 1))
                 .toList();
-        byte[] body = new ObjectMapper().writeValueAsBytes(Map.of("current", isDecided && !hasGoneBack, "nodes", nodes));
+        byte[] body =
+                new ObjectMapper().writeValueAsBytes(Map.of("current", isDecided && !hasGoneBack, "nodes", nodes));
         exchange.sendResponseHeaders(200, body.length);
         try (exchange) {
             exchange.getResponseBody().write(body);
@@ -73,6 +74,14 @@ class AcceptLossTest {
 
     private Map<String, ?> controller(int id, boolean isHalted) {
         var status = new QuorumStatus(true, "", 1, 2, 3, Map.of());
-        return Map.of("id", id, "address", address, "controller", true, "report", Map.of("quorum", isHalted ? status.heldUpBy(Quorum.ASK_OPERATOR) : status));
+        return Map.of(
+                "id",
+                id,
+                "address",
+                address,
+                "controller",
+                true,
+                "report",
+                Map.of("quorum", isHalted ? status.heldUpBy(Quorum.ASK_OPERATOR) : status));
     }
 }

@@ -144,7 +144,7 @@ final class ActiveController {
         }
         switch (message) {
             case Pong pong -> {
-                detector.answered(node, pong.stopping(), pong.version(), state.version());
+                detector.answered(node, pong.stopping(), pong.version(), state);
                 registrar.explainIfStale(node);
                 mover.noteRoom(node.id(), pong.report().hasRoom());
                 planner.report(node.id(), pong.report());

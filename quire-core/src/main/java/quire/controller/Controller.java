@@ -132,7 +132,9 @@ public final class Controller implements Quorum.Listener {
         reach.tick();
         if (++tick % (5 * Ticks.PER_SECOND) == 0) {
             // One that knows more is kept, or a controller elected just now would decide until the node spoke again.
-            recentHellos.values().removeIf(heard -> heard.hello().history().unknownTo(state).isEmpty());
+            recentHellos
+                    .values()
+                    .removeIf(heard -> heard.hello().history().unknownTo(state).isEmpty());
         }
         if (active != null) {
             active.tick();

@@ -1,6 +1,5 @@
 package quire.http;
 
-import quire.broker.ServingState;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus;
+import quire.broker.ServingState;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.storage.StoreStats;
@@ -52,7 +52,9 @@ public record NodeReport(
         reasons.addAll(tls == null ? List.of() : tls.folder().expired());
         // A node that waits to be registered by controllers that wait for an operator has only the one thing to say.
         if (quorum == null || !quorum.needsOperator() || engine.standing() != ServingState.STARTING) {
-            engine.notReady().stream().filter(reason -> !reasons.contains(reason)).forEach(reasons::add);
+            engine.notReady().stream()
+                    .filter(reason -> !reasons.contains(reason))
+                    .forEach(reasons::add);
         }
         long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
         return new NodeReport(node.broker().nodeId(), uptime, reasons, warnings, engine, quorum, node.storage());

@@ -1,6 +1,5 @@
 package quire.quorum;
 
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -9,6 +8,7 @@ import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -123,7 +123,9 @@ final class Inbound {
             LogEntryProto ours = log.division().getRaftLog().get(theirs.getIndex());
             if (ours != null
                     && ours.getTerm() == theirs.getTerm()
-                    && !ours.getStateMachineLogEntry().getLogData().equals(theirs.getStateMachineLogEntry().getLogData())) {
+                    && !ours.getStateMachineLogEntry()
+                            .getLogData()
+                            .equals(theirs.getStateMachineLogEntry().getLogData())) {
                 return true;
             }
         }

@@ -1,6 +1,5 @@
 package quire.peer;
 
-import quire.model.NodeInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +39,7 @@ import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Message;
+import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.Topology;
 import quire.protocol.ControlMessage;
@@ -99,7 +99,8 @@ class PeerLinksTest {
         Peer one = leaderOfAHotJournalThatHasReached(new Peer(2, 20, 5));
         Address elsewhere = freeAddress();
         Peer replacement = new Peer(2, 21, 5, elsewhere);
-        var registered = new NodeInfo(new Member(2, 21, 0), elsewhere, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
+        var registered =
+                new NodeInfo(new Member(2, 21, 0), elsewhere, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
 
         one.loop.execute(() -> one.links.topologyChanged(
                 new Topology(new TreeMap<>(Map.of(2, registered)), List.of(row(0, JournalKind.HOT)))));
@@ -111,11 +112,13 @@ class PeerLinksTest {
     /** The follower's sockets stay open afterwards, as a frozen process's do. */
     private Peer leaderOfAHotJournalThatHasReached(Peer follower) throws Exception {
         Peer one = new Peer(1, 10, 5);
-        one.loop.execute(() -> one.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
+        one.loop.execute(() ->
+                one.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
         one.links.send(2, append(0, 0, 100));
         follower.await("append 0/0");
         // The answer follows the follower's greeting on the same connection.
-        follower.loop.execute(() -> follower.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
+        follower.loop.execute(() ->
+                follower.links.topologyChanged(new Topology(new TreeMap<>(), List.of(row(0, JournalKind.HOT)))));
         follower.links.send(1, append(0, 9, 100));
         one.await("append 0/9");
         return one;
@@ -280,8 +283,8 @@ class PeerLinksTest {
 
         Peer(int id, long incarnation, long clusterId, Address address) throws IOException {
             this.clusterId = clusterId;
-            this.links = new PeerLinks(
-                    loop, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
+            this.links =
+                    new PeerLinks(loop, new Member(id, incarnation, 0), address, "127.0.0.1", null, addresses, this);
             peers.add(this);
             links.listen();
         }

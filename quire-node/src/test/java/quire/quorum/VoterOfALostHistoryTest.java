@@ -1,6 +1,6 @@
 package quire.quorum;
 
-import quire.controller.commit.Quorum;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quire.controller.commit.Quorum;
 
 /** Old copies of most voters use terms again, so the same term and index no longer mean the same entry. */
 class VoterOfALostHistoryTest {
@@ -31,7 +32,7 @@ class VoterOfALostHistoryTest {
 
             voters.forgetAcknowledged("lost");
             for (int id : voters.allBut(5)) {
-                voters.replaceDisk(id, backups.get(id));
+                voters.replaceDisk(id, requireNonNull(backups.get(id)));
             }
             voters.start(voters.allBut(5));
             voters.commit("since");
@@ -64,7 +65,7 @@ class VoterOfALostHistoryTest {
             voters.awaitAgreement();
             voters.stop(voters.all());
             for (int id : voters.allBut(5)) {
-                voters.replaceDisk(id, backups.get(id));
+                voters.replaceDisk(id, requireNonNull(backups.get(id)));
             }
             voters.start(voters.allBut(5));
             voters.commit("since");

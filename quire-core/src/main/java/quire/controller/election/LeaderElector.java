@@ -1,10 +1,10 @@
 package quire.controller.election;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import quire.controller.commit.PendingCommit;
 import quire.controller.membership.FailureDetector;
 import quire.model.AdminResult;

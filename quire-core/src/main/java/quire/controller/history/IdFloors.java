@@ -1,9 +1,9 @@
 package quire.controller.history;
 
-import quire.controller.commit.Quorum;
 import java.time.Instant;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import quire.controller.commit.Quorum;
 
 /**
  * Picks numbers above all that a lost history can have used. The controllers can't always know that one was lost, and

@@ -5,11 +5,13 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import quire.model.ClusterState;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.NodeInfo.Liveness;
 import quire.model.Penalties;
 import quire.model.Ticks;
+import quire.model.Topology;
 
 /** The active controller's opinion of each node. It is never stored: a new controller starts afresh. */
 public final class FailureDetector {
@@ -18,6 +20,9 @@ public final class FailureDetector {
 
     /** Time for a node to ask each of three voters in turn, and for writes to resume within 10 s of a failover to it. */
     private static final int STALE_TICKS = 4 * Ticks.PER_SECOND;
+
+    /** One that only follows holds nobody up by it, and is the last to be elected. */
+    private static final int STALE_FOLLOWER_TICKS = 10 * Ticks.PER_SECOND;
 
     /** The most that a gap between two answers counts towards that, since a node that was paused has had no chance. */
     private static final int MAX_GAP_TICKS = 4;
@@ -39,6 +44,7 @@ public final class FailureDetector {
 
         long staleTicks;
         boolean hasKeptUp;
+        boolean isStale;
 
         HeartbeatState(Member member, long tick) {
             this.member = member;
@@ -74,7 +80,8 @@ public final class FailureDetector {
     }
 
     /** An answer alone shows no progress: a node that gets no metadata never learns what it is to lead. */
-    public void answered(NodeInfo node, boolean stopping, long itsVersion, long latestVersion) {
+    public void answered(NodeInfo node, boolean stopping, long itsVersion, ClusterState latest) {
+        long latestVersion = latest.version();
         HeartbeatState watch = watch(node);
         if (watch.awaitedVersion == 0) {
             watch.awaitedVersion = latestVersion;
@@ -82,15 +89,22 @@ public final class FailureDetector {
         if (itsVersion >= watch.awaitedVersion) {
             watch.awaitedVersion = latestVersion;
             watch.staleTicks = 0;
+            watch.isStale = false;
             watch.hasKeptUp = true;
         } else {
             watch.staleTicks += Math.min(silentTicks(node), MAX_GAP_TICKS);
+            watch.isStale |= watch.staleTicks > STALE_FOLLOWER_TICKS
+                    || (watch.staleTicks > STALE_TICKS && (!watch.hasKeptUp || leadsAny(node, latest.topology())));
         }
         answered(node, stopping);
     }
 
+    private static boolean leadsAny(NodeInfo node, Topology topology) {
+        return topology.journals().stream().anyMatch(row -> row.leader() == node.id());
+    }
+
     public boolean isStale(NodeInfo node) {
-        return watch(node).staleTicks > STALE_TICKS;
+        return watch(node).isStale;
     }
 
     /** Whether this controller has seen the node take in metadata, which shows that a voter can connect to it. */
@@ -170,7 +184,10 @@ public final class FailureDetector {
 
     /** Whether it is worth moving work to the node when nothing forces a move. */
     public boolean isTrusted(NodeInfo node) {
-        return node.takesWork() && hasAnsweredLately(node) && !awaitsFirstMetadata(node) && !probations.isSittingOut(node.id(), tick);
+        return node.takesWork()
+                && hasAnsweredLately(node)
+                && !awaitsFirstMetadata(node)
+                && !probations.isSittingOut(node.id(), tick);
     }
 
     /** Whether it has answered lately, with recent metadata. A node may be neither responsive nor yet fenced. */

@@ -62,8 +62,9 @@ public final class NodeRegistrar {
     /** Answers to pings come by the connection that the node made, and metadata by one that a voter makes. */
     public void explainIfStale(NodeInfo node) {
         if (detector.isStale(node)) {
-            String reason = "the controllers' metadata doesn't reach it, so it is given no work; check that they can connect to "
-                    + node.address().host() + ":" + node.address().peerPort();
+            String reason =
+                    "the controllers' metadata doesn't reach it, so it is given no work; check that they can connect to "
+                            + node.address().host() + ":" + node.address().peerPort();
             network.send(node.id(), new ControlMessage.Rejection(node.member(), false, reason));
         }
     }

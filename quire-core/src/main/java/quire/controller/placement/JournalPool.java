@@ -1,6 +1,5 @@
 package quire.controller.placement;
 
-import java.util.function.Predicate;
 import static quire.model.JournalKind.GROUPS;
 import static quire.model.JournalKind.HOT;
 import static quire.model.JournalKind.QUIET;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +80,8 @@ public final class JournalPool {
         int quiet = missing(QUIET, topology, partitions);
         int hot = missing(HOT, topology, partitions);
         // A newcomer is proven or fenced within seconds, and the next review makes up for the wait.
-        if (quiet + hot == 0 || (isShort(topology) && !workers(topology).stream().allMatch(isProven))) {
+        if (quiet + hot == 0
+                || (isShort(topology) && !workers(topology).stream().allMatch(isProven))) {
             return;
         }
         if (layout.width() == PoolLayout.ANY_WIDTH) {

@@ -31,7 +31,14 @@ class ManyVacanciesTest {
     void aFailoverDoesNotVisitEveryJournalForEachVacancy() {
         var nodes = new TreeMap<Integer, NodeInfo>();
         for (int id = 0; id < 3; id++) {
-            nodes.put(id, new NodeInfo(new Member(id, 1, 1), new Address("node" + id, 9092), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL));
+            nodes.put(
+                    id,
+                    new NodeInfo(
+                            new Member(id, 1, 1),
+                            new Address("node" + id, 9092),
+                            "",
+                            NodeInfo.Liveness.LIVE,
+                            NodeInfo.Duty.NORMAL));
         }
         List<NodeInfo> all = List.copyOf(nodes.values());
         List<JournalRow> rows = IntStream.range(0, JOURNALS)
@@ -41,7 +48,8 @@ class ManyVacanciesTest {
         pending.put(all.getFirst().with(NodeInfo.Liveness.FENCED));
         var state = new ClusterState();
         var detector = new FailureDetector(1500, 60_000);
-        var elector = new LeaderElector(detector, new MovePolicy(state, detector, new PartitionMover(state, (_, _) -> {})));
+        var elector =
+                new LeaderElector(detector, new MovePolicy(state, detector, new PartitionMover(state, (_, _) -> {})));
 
         long before = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         elector.fillVacancies(pending);

@@ -15,7 +15,8 @@ import quire.simulator.SimulatedPartition;
 
 /** New nodes that nobody can dial answer pings on the connections that they made, but get no metadata. */
 class UndiallableNodeTest {
-    private final SimulatedCluster cluster = SimulatedCluster.withNodes(3).pool(1, 1).start();
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(3).pool(1, 1).start();
 
     @Test
     void theyAreGivenNothingUntilTheyCanBeReached() {
