@@ -5,8 +5,8 @@ import static quire.kafka.SecureServer.errorsIn;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
@@ -15,6 +15,8 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Topic;
 
 /** Classic members' subscriptions and assignments look opaque, but the coordinator parses them for the newer protocol. */
@@ -93,10 +95,11 @@ class MemberBytesTest {
         assertThat(describe()).doesNotContain("acme");
     }
 
-    @Test
-    void aGroupOfAnotherProtocolPassesAnyBytesOn() {
-        byte[] bytes = new byte[1000];
-        Arrays.fill(bytes, (byte) 0x7F);
+    /** The last would be a list of one topic, if its name weren't null. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "7f", "7f7f7f7f7f7f7f7f7f7f", "000000000001ffff00000000ffffffff"})
+    void aGroupOfAnotherProtocolPassesAnyBytesOn(String hex) {
+        byte[] bytes = HexFormat.of().parseHex(hex);
 
         SyncGroupResponseData synced = group.lead("connect", bytes, bytes);
 

@@ -101,7 +101,7 @@ class SchemaWalk {
     }
 
     /** Null counts as empty. */
-    final int length(Shape shape) {
+    int length(Shape shape) {
         int length = shape.bytes == 0
                 ? varint() - 1
                 : shape.bytes == 2 ? message.getShort(skip(2)) : message.getInt(skip(4));
@@ -129,7 +129,7 @@ class SchemaWalk {
         throw malformed();
     }
 
-    private InvalidRequestException malformed() {
+    final InvalidRequestException malformed() {
         return new InvalidRequestException("the request is malformed at byte " + at);
     }
 }

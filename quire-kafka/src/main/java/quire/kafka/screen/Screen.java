@@ -112,13 +112,24 @@ public final class Screen {
         new KeyCheck(message, countItems(message, MAX_ITEMS), shared, keyed).check(shape);
     }
 
-    /** Every string of the message, even one that is too long to be sent back. */
+    /** Every string of a message whose lengths have a fixed size, even one that is too long to be sent back. */
     Set<String> strings(ByteBuffer message) {
         Set<String> found = new HashSet<>();
         new SchemaWalk(message, MAX_ITEMS) {
             @Override
             void string(int length) {
                 found.add(text(skip(length), length));
+            }
+
+            /** The parser takes no null for a name or a list here, so these must be some other protocol's bytes. */
+            @Override
+            int length(Shape shape) {
+                int from = at;
+                int length = super.length(shape);
+                if (shape.kind != Shape.Kind.BYTES && message.get(from) < 0) {
+                    throw malformed();
+                }
+                return length;
             }
         }.value(shape);
         return found;
