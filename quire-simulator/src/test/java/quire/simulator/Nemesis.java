@@ -20,6 +20,7 @@ final class Nemesis {
     private final Operator operator;
     private final List<Runnable> repertoire = new ArrayList<>();
     private final Map<Integer, SimulatedDisk> oldDisks = new HashMap<>();
+    private final List<OldCopy> pairOfCopies = new ArrayList<>();
     private final long meanGap;
     private final double ambushing;
     private long nextAmbush;
@@ -45,6 +46,7 @@ final class Nemesis {
         perhaps(0.3, this::damageDisk);
         perhaps(0.15, this::failReads);
         perhaps(0.1, this::wipeSeveralDisks);
+        perhaps(0.3, this::restoreTwoOldDisks);
         perhaps(0.15, this::loseNodeForGood);
         perhaps(0.2, operator::addNode);
         perhaps(0.3, operator::changeDuty);
@@ -272,6 +274,37 @@ final class Nemesis {
             for (SimulatedNode node : List.of(victim(), victim(), victim())) {
                 node.wipeDisk();
                 endLater(node::start);
+            }
+        }
+    }
+
+    /** More than is promised too. But the floors expose old copies, so nothing may be lost without a command. */
+    private void restoreTwoOldDisks() {
+        if (!cluster.nodes().stream().allMatch(node -> areDisksSoundBesides(node) && !node.isRetired())) {
+            pairOfCopies.clear();
+        } else if (pairOfCopies.size() < 2) {
+            for (SimulatedNode node : List.of(victim(), victim())) {
+                if (node.process() instanceof NodeProcess process
+                        && pairOfCopies.size() < 2
+                        && pairOfCopies.stream().noneMatch(copy -> copy.node() == node)) {
+                    pairOfCopies.add(OldCopy.of(process));
+                }
+            }
+        } else if (pairOfCopies.stream().allMatch(copy -> copy.deceivesNobody(cluster))) {
+            operator.expectLoss();
+            world.reach(Situation.TWO_OLD_DISKS);
+            pairOfCopies.getFirst().node().replaceDisk(pairOfCopies.getFirst().disk());
+            pairOfCopies
+                    .getLast()
+                    .node()
+                    .replaceDisk(
+                            world.chance(0.3)
+                                    ? new SimulatedDisk()
+                                    : pairOfCopies.getLast().disk());
+            pairOfCopies.forEach(copy -> endLater(copy.node()::start));
+            pairOfCopies.clear();
+            if (world.chance(0.7)) {
+                outage();
             }
         }
     }

@@ -2,6 +2,7 @@ package quire.simulator;
 
 /** What the schedules are meant to bring about. A campaign counts the schedules that did, so that none goes untried unseen. */
 enum Situation {
+    TWO_OLD_DISKS,
     MOVE_FINISHED,
     SEVERAL_ROUTES_IN_ONE_COMMIT,
     RETURN_TO_A_JOURNAL,

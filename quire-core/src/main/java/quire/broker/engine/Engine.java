@@ -37,6 +37,8 @@ import quire.broker.metadata.MetadataFeed;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
 import quire.broker.read.BacklogReads;
+import quire.broker.replica.GivenUpReplicas;
+import quire.broker.replica.Salvage;
 import quire.broker.retention.LimitCheck;
 import quire.broker.retention.TrimRelay;
 import quire.broker.scheduling.MaintenanceQueue;
@@ -93,6 +95,7 @@ public final class Engine implements Broker {
     private final CatchUpBudget catchUpBudget;
     private final HostedJournals journals;
     private final WriteDispatcher writes;
+    private final GivenUpReplicas givenUp;
     private final MetadataFeed feed;
     private final AdminCalls admin;
     private final ProducerIds producerIds;
@@ -160,11 +163,13 @@ public final class Engine implements Broker {
                 telemetry,
                 this::onMoved);
         writes = new WriteDispatcher(cluster, this::hosted, telemetry);
+        givenUp = new GivenUpReplicas(store, new Salvage(store, catalog));
         journals = new HostedJournals(
-                nodeId(), store, catalog, assembler::create, writes, scheduler, listeners, host::fail);
+                nodeId(), store, givenUp, catalog, assembler::create, writes, scheduler, listeners, host::fail);
 
         var cache = new CatalogCache(catalog, store::space, maintenance, host::saveCatalog);
-        feed = new MetadataFeed(config, cluster, store, host, messenger, cache, telemetry, journals, this::onMetadata);
+        feed = new MetadataFeed(
+                config, cluster, store, givenUp, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine());
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
         heartbeat =
@@ -199,7 +204,7 @@ public final class Engine implements Broker {
 
     private @Nullable JournalState stateIfInSync(int journal) {
         boolean inSync = cluster.topology().journal(journal).inSync().contains(config.self());
-        return inSync ? store.replica(journal).state() : null;
+        return inSync && !givenUp.contains(journal) ? store.replica(journal).state() : null;
     }
 
     /** @param message anything but a {@link ControlMessage.ToController} */
@@ -266,12 +271,7 @@ public final class Engine implements Broker {
         if (!topology.equals(before)) {
             host.topologyChanged(topology);
             telemetry.failovers().onMetadata(before, topology, host.elapsedNanos());
-            if (feed.isRegistered()) {
-                journals.align(topology);
-            } else {
-                journals.leaveAll();
-            }
-            localPieces.update(journals.all().stream().map(HostedJournal::row).toList(), store::replica);
+            alignJournals();
             if (status.state() == ServingState.STARTING) {
                 contact.onRegistered();
             } else {
@@ -284,6 +284,15 @@ public final class Engine implements Broker {
             journals.eraseDeletedTopics(false);
         }
         admin.answerReady();
+    }
+
+    private void alignJournals() {
+        if (feed.isRegistered()) {
+            journals.align(topology, cluster.lineage().era().number());
+        } else {
+            journals.leaveAll();
+        }
+        localPieces.update(journals.all().stream().map(HostedJournal::row).toList(), store::replica);
     }
 
     /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
@@ -303,6 +312,9 @@ public final class Engine implements Broker {
         hotWindow.tick();
         spaceAdmission.tick();
         journals.all().forEach(HostedJournal::tick);
+        if (givenUp.tick()) {
+            alignJournals();
+        }
         writes.tick();
         store.tick(host.elapsedNanos() / 1_000_000);
         telemetry.tick(host.elapsedNanos());
@@ -345,7 +357,7 @@ public final class Engine implements Broker {
     }
 
     public BrokerStatus status() {
-        return status.report(topology, cluster.audit(), journals.all());
+        return status.report(topology, cluster.audit(), journals.all(), givenUp.journals());
     }
 
     @Override

@@ -89,7 +89,8 @@ final class NodeStatusTracker {
         telemetry.timeline().noteOwn(text, nanos.getAsLong());
     }
 
-    BrokerStatus report(Topology topology, PieceAudit audit, Collection<HostedJournal> journals) {
+    BrokerStatus report(
+            Topology topology, PieceAudit audit, Collection<HostedJournal> journals, List<Integer> givenUp) {
         List<BrokerStatus.ReplicaStatus> replicas = journals.stream()
                 .map(HostedJournal::status)
                 .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
@@ -97,7 +98,12 @@ final class NodeStatusTracker {
         return new BrokerStatus(
                 state,
                 Stream.concat(
-                                notices.rejections().stream(),
+                                Stream.concat(
+                                        notices.rejections().stream(),
+                                        givenUp.isEmpty()
+                                                ? Stream.empty()
+                                                : Stream.of("setting aside the messages that journals " + givenUp
+                                                        + " have given up, which takes free disk space")),
                                 Readiness.reasonsAgainst(
                                         state,
                                         topology.node(self),

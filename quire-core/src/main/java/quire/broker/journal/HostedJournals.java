@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
+import quire.broker.replica.GivenUpReplicas;
 import quire.broker.scheduling.SendScheduler;
 import quire.model.Catalog;
 import quire.model.ClusterState;
@@ -34,6 +35,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
 
     private final int self;
     private final Store store;
+    private final GivenUpReplicas givenUp;
     private final Catalog catalog;
     private final Function<JournalRow, HostedJournal> factory;
     private final WriteDispatcher writes;
@@ -48,6 +50,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     public HostedJournals(
             int self,
             Store store,
+            GivenUpReplicas givenUp,
             Catalog catalog,
             Function<JournalRow, HostedJournal> factory,
             WriteDispatcher writes,
@@ -56,6 +59,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
             Consumer<String> stopNode) {
         this.self = self;
         this.store = store;
+        this.givenUp = givenUp;
         this.catalog = catalog;
         this.factory = factory;
         this.writes = writes;
@@ -74,19 +78,24 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     }
 
     /** Only for a node that is registered, whose table is then newer than its disk. */
-    public void align(Topology topology) {
+    public void align(Topology topology, int era) {
         Set<Integer> onDisk = Set.copyOf(store.journals());
         // Such a journal was made in a history whose loss an operator has accepted.
-        store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::drop);
+        store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::giveUp);
         for (JournalRow row : topology.journals()) {
             boolean belongsHere = row.replicas().contains(self);
-            if (onDisk.contains(row.id()) && (!belongsHere || predatesLoss(row))) {
-                drop(row.id());
+            if (onDisk.contains(row.id()) && !givenUp.contains(row.id())) {
+                // A log from before the metadata was lost may never have been compared with the chosen one.
+                if (predatesLoss(row) || (!belongsHere && lastEpochOf(row) < era)) {
+                    giveUp(row.id());
+                } else if (!belongsHere) {
+                    drop(row.id());
+                }
             }
             HostedJournal journal = hosted.get(row.id());
             if (journal != null) {
                 journal.onMetadata(row);
-            } else if (belongsHere) {
+            } else if (belongsHere && !givenUp.contains(row.id())) {
                 journal = factory.apply(row);
                 hosted.put(row.id(), journal);
                 journal.roles().takeRole();
@@ -105,18 +114,31 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         if (row.lossEpoch() == 0 || (journal != null && journal.row().lossEpoch() == row.lossEpoch())) {
             return false;
         }
+        return !row.isChosenAfterLoss(self) && lastEpochOf(row) < row.lossEpoch();
+    }
+
+    private int lastEpochOf(JournalRow row) {
         Replica replica = store.replica(row.id());
-        return !row.isChosenAfterLoss(self) && replica.epochBefore(replica.end()) < row.lossEpoch();
+        return replica.epochBefore(replica.end());
+    }
+
+    private void giveUp(int id) {
+        leave(id);
+        givenUp.add(id);
     }
 
     private void drop(int id) {
+        leave(id);
+        LOG.info("Dropping this node's replica of journal {}", id);
+        store.drop(id);
+    }
+
+    private void leave(int id) {
         earlyDamage.remove(id);
         HostedJournal journal = hosted.remove(id);
         if (journal != null) {
             journal.roles().leaveRole();
         }
-        LOG.info("Dropping this node's replica of journal {}", id);
-        store.drop(id);
     }
 
     public void leaveAll() {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Host;
+import quire.broker.replica.GivenUpReplicas;
 import quire.model.Bookmark;
 import quire.model.ClusterState;
 import quire.model.Lineage;
@@ -25,15 +26,17 @@ final class LocalHistory {
     private final Member self;
     private final ClusterState cluster;
     private final Store store;
+    private final GivenUpReplicas givenUp;
     private final Host host;
     private final long highestTopicNumber;
     private Bookmark onDisk;
     private boolean hasRegistered;
 
-    LocalHistory(Member self, ClusterState cluster, Store store, Host host) {
+    LocalHistory(Member self, ClusterState cluster, Store store, GivenUpReplicas givenUp, Host host) {
         this.self = self;
         this.cluster = cluster;
         this.store = store;
+        this.givenUp = givenUp;
         this.host = host;
         this.onDisk = Stream.concat(
                         Stream.of(host.savedBookmark(store.clusterId())),
@@ -112,7 +115,7 @@ final class LocalHistory {
                 .toList();
         if (!forked.isEmpty()) {
             LOG.warn("This node copies journals {} afresh, since they went on without it from lost metadata", forked);
-            forked.forEach(store::drop);
+            forked.forEach(givenUp::add);
         }
     }
 }

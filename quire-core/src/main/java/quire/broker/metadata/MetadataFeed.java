@@ -7,6 +7,7 @@ import java.util.Set;
 import quire.broker.EngineConfig;
 import quire.broker.Host;
 import quire.broker.link.NodeMessenger;
+import quire.broker.replica.GivenUpReplicas;
 import quire.broker.status.Telemetry;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
@@ -53,6 +54,7 @@ public final class MetadataFeed {
             EngineConfig config,
             ClusterState cluster,
             Store store,
+            GivenUpReplicas givenUp,
             Host host,
             NodeMessenger messenger,
             CatalogCache cache,
@@ -68,7 +70,7 @@ public final class MetadataFeed {
         this.telemetry = telemetry;
         this.topics = topics;
         this.onAdvance = onAdvance;
-        this.history = new LocalHistory(config.self(), cluster, store, host);
+        this.history = new LocalHistory(config.self(), cluster, store, givenUp, host);
         this.saved = CatalogImage.decode(host.savedCatalog());
     }
 

@@ -227,7 +227,7 @@ final class LogComparisonElection {
         LOG.error(
                 "Journal {} has lost acknowledged messages: node {} has committed entries that leader {} lacks, and their"
                         + " offsets may have been given to other messages. It serves nothing until you run `quire journal"
-                        + " accept-loss {}`, which erases that node's replica.",
+                        + " accept-loss {}`, which sets one side's messages aside.",
                 row.id(),
                 witness,
                 row.leader(),
