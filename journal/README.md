@@ -188,3 +188,10 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [replacing-a-frozen-node](replacing-a-frozen-node.md): a node that replaced a frozen one never joined its hot journals
 - [a-voter-of-a-lost-history](a-voter-of-a-lost-history.md): a controller kept metadata whose loss had been accepted, and brought it back when it led
 - [no-loss-to-accept](no-loss-to-accept.md): `controller accept-loss` denied a loss that `status` had just named
+- [a-partition-that-starts-again](a-partition-that-starts-again.md): deleted messages came back in place of new ones
+- [a-stuck-storage-thread](a-stuck-storage-thread.md): a leader whose storage thread was stuck never made way
+- [a-whole-checkpoint-on-a-full-disk](a-whole-checkpoint-on-a-full-disk.md): a full disk never got its space back once a whole checkpoint did not fit
+- [a-bad-sector-at-start](a-bad-sector-at-start.md): one unreadable sector kept a node from ever starting
+- [a-repair-after-a-deletion](a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
+- [scrubbing-across-restarts](scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
+- [a-clock-jump-during-a-restore](a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start

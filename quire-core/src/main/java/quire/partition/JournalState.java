@@ -10,6 +10,7 @@ import quire.model.Batches;
 import quire.model.Bookmark;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.CommittedBatch;
 import quire.model.Entry;
 import quire.model.Handoff;
 import quire.model.PartitionMap;
@@ -103,6 +104,21 @@ public final class JournalState {
                 : !route.hasMoved();
     }
 
+    /** Whether it is a batch of one of these partitions, and one of the entries that were applied held it. */
+    public boolean hasApplied(CommittedBatch batch) {
+        return partitions.get(batch.partitionId()) instanceof Partition partition
+                && batch.endOffset() <= partition.nextOffset()
+                && batch.timeMillis() >= partition.bornMillis()
+                && batch.timeMillis() <= timeMillis;
+    }
+
+    /** The same partition as one of an earlier state, or null if that was deleted since, even if its id has returned. */
+    public @Nullable Partition successorOf(Partition earlier) {
+        return partitions.get(earlier.id()) instanceof Partition now && now.bornMillis() <= earlier.bornMillis()
+                ? now
+                : null;
+    }
+
     public ProducerTable producers() {
         return producers;
     }
@@ -126,7 +142,7 @@ public final class JournalState {
             }
             case Payload.ExpireProducers(var cutoffs) -> producers.expire(cutoffs, this::noteForgotten);
             case Payload.OpenPartitions(var ids) -> {
-                ids.forEach(id -> partitions.getOrCreate(id, Partition::new));
+                ids.forEach(id -> open(id, entry));
                 changedPartitions.addAll(ids);
             }
             case Payload.SealPieces(var ids) -> ids.forEach(id -> changeIfOpen(id, Piece::withSeal));
@@ -147,7 +163,7 @@ public final class JournalState {
      */
     public void applyBatch(Entry entry, Payload.Batch batch, int sizeBytes, Runnable makeReadable) {
         checkIsNext(entry);
-        Partition partition = partitions.getOrCreate(batch.partitionId(), Partition::new);
+        Partition partition = open(batch.partitionId(), entry);
         if (Batches.baseOffset(batch.bytes()) != partition.nextOffset()) {
             throw new IllegalStateException("partition %d ends at offset %d, but its next batch starts at %d"
                     .formatted(partition.id(), partition.nextOffset(), Batches.baseOffset(batch.bytes())));
@@ -163,6 +179,10 @@ public final class JournalState {
             producers.record(entry, batch);
         }
         advanceOver(entry);
+    }
+
+    private Partition open(long id, Entry entry) {
+        return partitions.getOrCreate(id, _ -> new Partition(id, entry.timeMillis()));
     }
 
     private void checkIsNext(Entry entry) {

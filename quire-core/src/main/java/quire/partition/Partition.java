@@ -14,9 +14,10 @@ import quire.model.SealedPiece;
  */
 public final class Partition {
     /** How many numbers it takes in a checkpoint. */
-    static final int WORDS = 9;
+    static final int WORDS = 10;
 
     private final long id;
+    private volatile long bornMillis;
     private volatile long startOffset;
     private volatile long nextOffset;
     private volatile int startEpoch;
@@ -35,7 +36,12 @@ public final class Partition {
     long dueMillis;
 
     Partition(long id) {
+        this(id, 0);
+    }
+
+    Partition(long id, long bornMillis) {
         this.id = id;
+        this.bornMillis = bornMillis;
     }
 
     /** @param nowMillis this journal's time */
@@ -45,7 +51,7 @@ public final class Partition {
         List<SealedPiece> history = handoff.history().stream()
                 .map(row -> row.withClockAhead(nowMillis))
                 .toList();
-        Partition partition = new Partition(route.pieceId());
+        Partition partition = new Partition(route.pieceId(), nowMillis);
         partition.piece = new Piece(route.piece(), route.epochShift(), false, history);
         partition.startOffset = previous.endOffset();
         partition.nextOffset = previous.endOffset();
@@ -90,6 +96,14 @@ public final class Partition {
 
     public long id() {
         return id;
+    }
+
+    /**
+     * The journal time at which it was opened. An older batch with its id is of a dropped piece, whose offsets it may
+     * use again after lost metadata. Any thread may read it.
+     */
+    public long bornMillis() {
+        return bornMillis;
     }
 
     /** Any thread may read it. */
@@ -152,6 +166,10 @@ public final class Partition {
             oldestMillis = timeMillis;
             startEpoch = epoch;
         }
+        if (timeMillis < bornMillis) {
+            // Journal time never goes back, but no batch of its own may depend on that to stay.
+            bornMillis = timeMillis;
+        }
         if (epoch != lastEpoch) {
             lastEpoch = epoch;
         }
@@ -197,6 +215,7 @@ public final class Partition {
         words[at + 6] = highestForgottenProducer;
         words[at + 7] = (long) startEpoch << 32 | Integer.toUnsignedLong(lastEpoch);
         words[at + 8] = maxTimestamp;
+        words[at + 9] = bornMillis;
     }
 
     /** Takes on what {@link #write} wrote, which leaves out its piece, and returns how many more bytes it retains than before. */
@@ -211,6 +230,7 @@ public final class Partition {
         startEpoch = (int) (words[at + 7] >> 32);
         lastEpoch = (int) words[at + 7];
         maxTimestamp = words[at + 8];
+        bornMillis = words[at + 9];
         piece = Piece.FIRST;
         return bytesEver - bytesBeforeStart - retainedBefore;
     }

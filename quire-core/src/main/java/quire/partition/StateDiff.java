@@ -13,18 +13,24 @@ public final class StateDiff {
     /** The retained offsets of a state that an earlier one of the same journal had not reached. */
     public static List<OffsetRange> rangesAdded(JournalState earlier, JournalState later) {
         return later.partitions().stream()
-                .map(p ->
-                        new OffsetRange(p.id(), Math.max(p.startOffset(), earlier.nextOffset(p.id())), p.nextOffset()))
+                .map(p -> new OffsetRange(
+                        p.id(), Math.max(p.startOffset(), reached(earlier, later, p.id())), p.nextOffset()))
                 .filter(range -> range.from() < range.to())
                 .sorted(Comparator.comparingLong(OffsetRange::partitionId))
                 .toList();
+    }
+
+    private static long reached(JournalState earlier, JournalState later, long id) {
+        return earlier.partition(id) instanceof Partition held && later.successorOf(held) != null
+                ? held.nextOffset()
+                : 0;
     }
 
     /** What a later state of the same journal has trimmed or deleted, of all that the earlier one retains. */
     public static List<Payload.Trim> trimsMade(JournalState earlier, JournalState later) {
         List<Payload.Trim> trims = new ArrayList<>();
         for (Partition held : later.position() > earlier.position() ? earlier.partitions() : List.<Partition>of()) {
-            Partition then = later.partition(held.id());
+            Partition then = later.successorOf(held);
             Payload.Trim trim = then == null || then.startOffset() >= held.nextOffset()
                     ? new Payload.Trim(
                             held.id(), held.nextOffset(), held.bytesEver(), held.oldestMillis(), held.lastEpoch())

@@ -52,6 +52,9 @@ public interface Store {
     /** Whether the disk is so far behind that nothing more should be appended for now. Appends still work. */
     boolean isBacklogged();
 
+    /** Whether it has been backlogged for seconds with no checkpoint taken, as when a read hangs. It should be given no more. */
+    boolean isStalled();
+
     /** What has been appended but is not yet known to be on the disk. */
     long unflushedBytes();
 

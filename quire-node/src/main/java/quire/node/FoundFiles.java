@@ -12,6 +12,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -26,6 +27,8 @@ import java.util.concurrent.Future;
 final class FoundFiles {
     /** Linux writes back after 30 s, or 10 minutes where so tuned. Skipping older files keeps a large store's start short. */
     private static final Duration RECENT = Duration.ofMinutes(30);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(10);
 
     /** A device serves the flushes that arrive together with one. */
     private static final int THREADS = 8;
@@ -66,17 +69,37 @@ final class FoundFiles {
     static List<Path> possiblyUnflushed(Path data, Instant now) throws IOException {
         List<Found> found = new ArrayList<>();
         visit(data, found);
-        Instant since = found.stream()
-                .filter(each -> !each.isFolder())
-                .map(Found::changed)
-                .max(Comparator.naturalOrder())
-                .filter(now::isAfter)
-                .orElse(now)
-                .minus(RECENT);
+        Instant since = recentSince(
+                found.stream()
+                        .filter(each -> !each.isFolder())
+                        .map(Found::changed)
+                        .toList(),
+                now);
         return found.stream()
                 .filter(each -> each.changed().isAfter(since))
                 .map(Found::path)
                 .toList();
+    }
+
+    /** It may also have jumped during the copy, so a long pause between two changes counts as a short one. */
+    static Instant recentSince(List<Instant> changes, Instant now) {
+        Instant reached = changes.stream()
+                .max(Comparator.naturalOrder())
+                .filter(now::isAfter)
+                .orElse(now);
+        Duration left = RECENT;
+        for (Instant changed : changes.stream()
+                .filter(reached::isAfter)
+                .sorted(Comparator.reverseOrder())
+                .toList()) {
+            Duration pause = Collections.min(List.of(Duration.between(changed, reached), LONGEST_PAUSE));
+            if (pause.compareTo(left) >= 0) {
+                break;
+            }
+            left = left.minus(pause);
+            reached = changed;
+        }
+        return reached.minus(left);
     }
 
     private static void visit(Path path, List<Found> found) throws IOException {

@@ -7,6 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,5 +23,18 @@ class FoundFilesTest {
 
         assertThat(FoundFiles.possiblyUnflushed(data, Instant.now().plus(Duration.ofDays(days))))
                 .containsExactlyInAnyOrder(data, store, file);
+    }
+
+    @Test
+    void whatWasCopiedBeforeTheClockJumpedIsFlushedTooButNotAWholeStore() {
+        Instant now = Instant.parse("2020-01-09T00:00:00Z");
+        Instant beforeTheJump = now.minus(Duration.ofDays(8));
+        List<Instant> changes = new ArrayList<>(List.of(now.minusSeconds(1)));
+        for (int minutes = 0; minutes < 600; minutes++) {
+            changes.add(beforeTheJump.minus(Duration.ofMinutes(minutes)));
+        }
+
+        assertThat(FoundFiles.recentSince(changes, now))
+                .isBetween(beforeTheJump.minus(Duration.ofMinutes(30)), beforeTheJump.minus(Duration.ofMinutes(15)));
     }
 }

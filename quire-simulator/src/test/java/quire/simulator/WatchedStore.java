@@ -113,6 +113,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public boolean isStalled() {
+        return store.isStalled();
+    }
+
+    @Override
     public Space space() {
         return store.space();
     }

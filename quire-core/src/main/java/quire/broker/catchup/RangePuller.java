@@ -5,10 +5,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.broker.link.NodeMessenger;
 import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
+import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
 import quire.protocol.CopyMessage.SomeBatches;
@@ -83,12 +85,17 @@ public final class RangePuller {
 
     /** Returns the bytes stored, or -1 if the answer wasn't awaited or was no help. */
     public int onBatches(SomeBatches answer) {
+        return onBatches(answer, _ -> true);
+    }
+
+    /** Stores only the batches that are still needed. */
+    int onBatches(SomeBatches answer, Predicate<CommittedBatch> isNeeded) {
         awaitAgainIfOverdue(answer);
         WantBatches request = asked;
         if (request == null || !request.isAnsweredBy(answer)) {
             return -1;
         }
-        journal.replica().storeCopies(answer.batches());
+        journal.replica().storeCopies(answer.batches().stream().filter(isNeeded).toList());
         request.ranges().forEach(wanted::remove);
         asked = request.after(answer);
         waitedTicks = 0;

@@ -51,7 +51,8 @@ public final class ReplicaRepair {
 
     /** Returns whether the batches were for a repair, and helped. */
     public boolean onBatches(CopyMessage.SomeBatches batches) {
-        boolean helped = puller.onBatches(batches) >= 0;
+        // A deleted partition's batches would be taken for a catch-up's, and be kept for an install that never comes.
+        boolean helped = puller.onBatches(batches, journal.replica().state()::hasApplied) >= 0;
         if (helped) {
             ticksWithoutHelp = 0;
             puller.pull(() -> REPLIES_PER_REQUEST);

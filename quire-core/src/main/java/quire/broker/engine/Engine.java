@@ -51,6 +51,7 @@ import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Catalog;
 import quire.model.ClusterState;
+import quire.model.Headroom;
 import quire.model.Member;
 import quire.model.Message;
 import quire.model.NodeInfo;
@@ -114,7 +115,13 @@ public final class Engine implements Broker {
         var maintenance = new MaintenanceQueue(host.maintenance());
         var delays = new FollowerDelays();
         telemetry = new Telemetry(config);
-        messenger = new NodeMessenger(config.self(), host, contact, store::headroom, telemetry);
+        // A stalled store can take as little as a full one, and its replicas make way in the same manner.
+        messenger = new NodeMessenger(
+                config.self(),
+                host,
+                contact,
+                () -> store.isStalled() ? Headroom.EXHAUSTED : store.headroom(),
+                telemetry);
         trimRelay = new TrimRelay(nodeId(), messenger, cluster::topology);
         frontEndCalls = new FrontEndCalls(messenger, cluster::version, host.engine());
         scheduler = new SendScheduler(host.engine());

@@ -58,7 +58,7 @@ final class ReplicaStatusReporter {
                     .formatted(journal.self().node(), journal.replica().applyFailure());
         }
         if (leading != null && leading.log().headroom() == Headroom.EXHAUSTED) {
-            return "disk space, without which not even consumer groups can write";
+            return "disk space, without which not even consumer groups can write; or for a disk that has stalled";
         }
         if (leading != null && leading.log().isStuck() && !journal.replicaSet().isShortOfCopies()) {
             return "nodes " + leading.leader().awaitedNodes() + " to flush or answer";

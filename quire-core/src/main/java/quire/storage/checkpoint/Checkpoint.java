@@ -74,6 +74,12 @@ public record Checkpoint(
             return new ReplicaImage(key, journal, true, List.of(), List.of(), List.of(), List.of(), List.of());
         }
 
+        ReplicaImage with(JournalState whole) {
+            var encoded = List.of(ByteBuffer.wrap(whole.encode()));
+            return new ReplicaImage(
+                    key, journal, true, encoded, uncommitted, installedTransfers, truncations, earlyTrims);
+        }
+
         ReplicaContents toContents() {
             JournalState state = JournalState.decode(states);
             ReplicaContents contents = new ReplicaContents(key, journal, state, installedTransfers, truncations);
@@ -119,6 +125,12 @@ public record Checkpoint(
                     in.list(ReplicaContents.Truncation::read),
                     in.structs(Payload.Trim::read));
         }
+    }
+
+    /** As the first in a file. It must already name all the data files. */
+    Checkpoint with(List<ReplicaImage> whole) {
+        return new Checkpoint(
+                identity, sequence, diskId, logAddress, nextSortedAddress, health, files, List.of(), runs, whole);
     }
 
     /** What later checkpoints build on comes first. A restart reads the rest of only the last. */

@@ -12,6 +12,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import quire.storage.StoreConfig;
 import quire.storage.disk.Disk;
+import quire.storage.disk.DiskFullException;
+import quire.storage.disk.ReservedSpaceDisk;
 import quire.storage.runtime.StoreCounters;
 
 /**
@@ -31,20 +33,25 @@ public final class CheckpointFiles {
     private static final int MAX_CHECKPOINTS = 256;
     private static final int COMPARED_BYTES = 256 << 10;
 
-    private final Disk disk;
+    private final ReservedSpaceDisk disk;
     private final StoreCounters counters;
     private final int smallBytes;
+    private final int pieceBytes;
     private List<String> names = List.of();
 
     private long wholeBytes;
     private long length;
     private int count;
+    /** The size of a whole checkpoint that didn't fit, or 0. */
+    private long putOffBytes;
+
     private long comparedTo;
     private volatile boolean damaged;
 
-    public CheckpointFiles(Disk disk, StoreConfig config, StoreCounters counters) {
+    public CheckpointFiles(ReservedSpaceDisk disk, StoreConfig config, StoreCounters counters) {
         this.disk = disk;
         this.counters = counters;
+        this.pieceBytes = config.reservePieceBytes();
         this.smallBytes = config.checkpointBytes() / 8;
     }
 
@@ -86,13 +93,23 @@ public final class CheckpointFiles {
 
     private static @Nullable Newest readPair(Disk disk, List<String> pair, SortedMap<String, Long> listing, Arena arena)
             throws IOException {
-        Newest first = read(disk, pair.getFirst(), listing, arena);
         long firstLength = listing.getOrDefault(pair.getFirst(), 0L);
         long secondLength = listing.getOrDefault(pair.getLast(), 0L);
+        Newest first = null;
+        IOException failure = null;
+        try {
+            first = read(disk, pair.getFirst(), listing, arena);
+        } catch (IOException unreadable) {
+            failure = unreadable;
+        }
         if (first != null && first.length >= secondLength) {
             return pair.size() == 2 && firstLength == secondLength ? first.in(pair) : first;
         }
         Newest second = pair.size() == 1 ? null : read(disk, pair.getLast(), listing, arena);
+        // The error may pass, so nothing less than a sound twin takes the place of a file that can't be read.
+        if (failure != null && (second == null || second.length < secondLength)) {
+            throw failure;
+        }
         return first == null || second != null && second.length > first.length ? second : first;
     }
 
@@ -189,40 +206,82 @@ public final class CheckpointFiles {
         return damaged;
     }
 
-    /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
-    boolean wantsWhole() {
-        return damaged || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+    /** About how large a whole checkpoint is. For the background thread. */
+    public long stateBytes() {
+        return Math.max(wholeBytes, putOffBytes);
     }
 
-    /** The files that the checkpoint names must already be synced. It can be repeated after a {@code DiskFullException}. */
-    void write(Checkpoint checkpoint, boolean whole) throws IOException {
+    /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
+    boolean wantsWhole() throws IOException {
+        boolean isDue = count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+        // The state may have shrunk since it didn't fit.
+        return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes));
+    }
+
+    /** What is taken from the reserve may go to someone else once it is free, so only a much smaller pair is worth that. */
+    private boolean hasRoomFor(long bytes) throws IOException {
+        int pieces = damaged ? disk.pieces() : length > 2 * bytes ? disk.statePieces() + disk.sparePieces() / 2 : 0;
+        return 2 * bytes <= disk.freeBytes() + (long) pieces * pieceBytes;
+    }
+
+    /**
+     * Starts a new pair, or returns false and leaves nothing of it if there is no room. The files that the checkpoint names
+     * must already be synced.
+     */
+    boolean writeWhole(Checkpoint checkpoint) throws IOException {
+        ByteBuffer frame = frameOf(checkpoint);
+        putOffBytes = frame.limit();
+        if (!hasRoomFor(frame.limit())) {
+            return false;
+        }
+        String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
+        List<String> targets = List.of(stem + "-a.checkpoint", stem + "-b.checkpoint");
+        try {
+            for (String name : targets) {
+                disk.create(name);
+            }
+            write(targets, 0, frame);
+        } catch (DiskFullException e) {
+            delete(targets);
+            // A copy that was finished would hide what is appended to the old pair from now on.
+            disk.syncDirectory();
+            return false;
+        }
+        delete(names);
+        names = targets;
+        wholeBytes = frame.limit();
+        putOffBytes = 0;
+        count = 1;
+        comparedTo = 0;
+        damaged = false;
+        return true;
+    }
+
+    /** The files that the checkpoint names must already be synced. It can be repeated after a {@link DiskFullException}. */
+    void append(Checkpoint checkpoint) throws IOException {
+        write(names, length, frameOf(checkpoint));
+        count++;
+    }
+
+    private static ByteBuffer frameOf(Checkpoint checkpoint) {
         byte[] body = checkpoint.encode();
         ByteBuffer frame = ByteBuffer.allocate(FRAME_HEADER_BYTES + body.length);
-        frame.putInt(0).putInt(body.length).put(body).flip().putInt(0, checksum(frame));
-        String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
-        List<String> targets = whole ? List.of(stem + "-a.checkpoint", stem + "-b.checkpoint") : names;
-        long position = whole ? 0 : length;
-        for (String name : whole ? targets : List.<String>of()) {
-            disk.create(name);
-        }
+        return frame.putInt(0).putInt(body.length).put(body).flip().putInt(0, checksum(frame));
+    }
+
+    private void write(List<String> targets, long position, ByteBuffer frame) throws IOException {
         disk.syncDirectory();
         for (String name : targets) {
             disk.write(name, position, frame);
             disk.sync(name);
         }
-        if (whole) {
-            for (String name : names) {
-                disk.delete(name);
-            }
-            names = targets;
-            wholeBytes = frame.limit();
-            count = 0;
-            comparedTo = 0;
-            damaged = false;
-        }
         length = position + frame.limit();
-        count++;
-
         counters.indexBytes.add(2L * frame.limit());
+    }
+
+    private void delete(List<String> pair) throws IOException {
+        for (String name : pair) {
+            disk.delete(name);
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quire.partition.JournalState;
+import quire.storage.disk.DiskFullException;
 import quire.storage.index.IndexCursor;
 import quire.storage.index.IndexHealth;
 import quire.storage.index.IndexRun;
@@ -38,8 +39,19 @@ public final class CheckpointWriter {
             IndexHealth.Level health,
             boolean whole) {}
 
-    /** What step 2 adds. {@code work} and {@code records} are the log's at that moment. */
-    record Draft(Inventory inventory, Checkpoint checkpoint, List<Memtable.Taken> memtables, long work, long records) {}
+    /**
+     * What step 2 adds. {@code work} and {@code records} are the log's at that moment.
+     *
+     * @param checkpoint as it would be appended
+     * @param whole the replicas for a new pair of files, if one is wanted
+     */
+    record Draft(
+            Inventory inventory,
+            Checkpoint checkpoint,
+            List<Checkpoint.ReplicaImage> whole,
+            List<Memtable.Taken> memtables,
+            long work,
+            long records) {}
 
     private record Seen(JournalState state, long position) {}
 
@@ -123,7 +135,7 @@ public final class CheckpointWriter {
         }
     }
 
-    Inventory takeInventory() {
+    Inventory takeInventory() throws IOException {
         compareFiles();
         boolean whole = pair.wantsWhole();
         DataFiles.Changes changes = files.takeChanges();
@@ -131,7 +143,7 @@ public final class CheckpointWriter {
         named.addAll(files.segmentsFrom(growingSegmentAddress));
         return new Inventory(
                 named,
-                whole ? List.of() : changes.removed(),
+                changes.removed(),
                 index.runs(),
                 retired.take(),
                 index.health().level(),
@@ -143,12 +155,17 @@ public final class CheckpointWriter {
         inventory.files.forEach(file -> dataFiles.put(file.address(), file));
         files.segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
         List<Checkpoint.ReplicaImage> images = new ArrayList<>();
+        List<Checkpoint.ReplicaImage> whole = new ArrayList<>();
         List<Memtable.Taken> memtables = new ArrayList<>();
         Map<Integer, Seen> nowSeen = new HashMap<>();
         for (StoredReplica replica : replicas) {
             ReplicaContents contents = replica.tail().contents();
             contents.keepTruncations(range -> files.heldAnyOf(range.fromAddress(), range.toAddress()));
-            images.add(image(replica.tail(), inventory.whole));
+            Checkpoint.ReplicaImage image = image(replica.tail());
+            images.add(image);
+            if (inventory.whole) {
+                whole.add(image.startsWhole() ? image : image.with(contents.state()));
+            }
             memtables.add(contents.memtable().take());
             nowSeen.put(contents.key(), new Seen(contents.state(), replica.committedEnd()));
         }
@@ -165,14 +182,14 @@ public final class CheckpointWriter {
                 new ArrayList<>(inventory.runs),
                 images);
         noteSegments(checkpoint.files());
-        return new Draft(inventory, checkpoint, memtables, work, log.records());
+        return new Draft(inventory, checkpoint, whole, memtables, work, log.records());
     }
 
-    private Checkpoint.ReplicaImage image(JournalTail tail, boolean wholeCheckpoint) {
+    private Checkpoint.ReplicaImage image(JournalTail tail) {
         ReplicaContents contents = tail.contents();
         JournalState state = contents.state();
         Seen last = seen.get(contents.key());
-        boolean whole = wholeCheckpoint || last == null || last.state != state;
+        boolean whole = last == null || last.state != state;
         List<ByteBuffer> changes = last != null && last.position == state.position() && last.state == state
                 ? List.of()
                 : List.of(ByteBuffer.wrap(state.takeChanges()));
@@ -199,7 +216,13 @@ public final class CheckpointWriter {
         if (!entries.isEmpty() && !isIndexed) {
             draft.checkpoint.runs().add(index.add(new MergedCursor(entries)));
         }
-        pair.write(draft.checkpoint, draft.inventory.whole);
+        // No file is deleted without a checkpoint, so a whole one that doesn't fit must not hold up the rest.
+        if (!draft.inventory.whole || !pair.writeWhole(draft.checkpoint.with(draft.whole))) {
+            if (draft.inventory.whole && pair.isDamaged()) {
+                throw new DiskFullException("there is no room for a whole checkpoint");
+            }
+            pair.append(draft.checkpoint);
+        }
         retired.empty(draft.inventory.retired);
     }
 }

@@ -44,6 +44,7 @@ public final class DiskRecovery {
     private final LogReplay replay;
     private final List<ReplicaReplay> replicas;
     private final OrphanFiles orphans;
+    private final UnreadableSegments unreadable;
     private boolean disownedRecords;
     private long replayedTo;
 
@@ -59,6 +60,7 @@ public final class DiskRecovery {
      */
     public DiskRecovery(Disk disk, int nodeId, List<Executor> helpers) throws IOException {
         this.disk = disk;
+        this.unreadable = new UnreadableSegments(disk);
         this.listing = new TreeMap<>(disk.list());
         try (Arena arena = Arena.ofShared()) {
             newest = CheckpointFiles.readNewest(disk, listing, arena);
@@ -71,7 +73,7 @@ public final class DiskRecovery {
             replay = new LogReplay(disk, checkpoint, files, helpers);
             findDataFiles();
             findNamedFiles();
-            if (!replay.enqueueUncommitted(checkpoint)) {
+            if (!replay.enqueueUncommitted(checkpoint, unreadable)) {
                 losses.add("uncommitted entries from before the last checkpoint are damaged");
             }
             replayLog();
@@ -161,9 +163,11 @@ public final class DiskRecovery {
         long to = next == null ? segment.end() : Math.min(segment.end(), next);
         LogRecordScanner scanner = new LogRecordScanner(disk, segment, from, to);
         scanner.expectAfterGaps(replay::hasReplica);
-        for (LogRecord record = scanner.next(); record != null; record = scanner.next()) {
+        boolean hasEnded = false;
+        while (next(scanner, segment, hasEnded) instanceof LogRecord record) {
             provenFlushedAddress = Math.max(provenFlushedAddress, record.provenFlushedAddress());
             if (record.kind() == LogRecord.Kind.END) {
+                hasEnded |= record.address() == replayedTo;
                 scanner.searchOnly(BYTES_SEARCHED_PAST_END);
             } else if (record.address() == replayedTo) {
                 replay.apply(record);
@@ -172,6 +176,18 @@ public final class DiskRecovery {
         }
         if (replayedTo > before) {
             files.add(new DataFile(segment.address(), segment.salt(), replayedTo - segment.address()));
+        }
+    }
+
+    private @Nullable LogRecord next(LogRecordScanner scanner, DataFile segment, boolean hasEnded) throws IOException {
+        try {
+            return scanner.next();
+        } catch (IOException e) {
+            if (!hasEnded) {
+                unreadable.note(segment, e);
+                losses.add("part of " + segment + " can't be read");
+            }
+            return null;
         }
     }
 
@@ -296,6 +312,12 @@ public final class DiskRecovery {
             used.add(run.name());
         }
         return used;
+    }
+
+    /** After a loss, once a new checkpoint is durable: keeps whatever couldn't be used out of the store's reach. */
+    public void setAside() throws IOException {
+        unreadable.setAside(files);
+        orphans.setAside();
     }
 
     public OrphanFiles orphans() {

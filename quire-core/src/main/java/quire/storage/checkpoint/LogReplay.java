@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -44,11 +45,11 @@ final class LogReplay {
     }
 
     /** Comes before any record is applied. Returns whether all could be read. */
-    boolean enqueueUncommitted(Checkpoint checkpoint) throws IOException {
+    boolean enqueueUncommitted(Checkpoint checkpoint, UnreadableSegments unreadable) throws IOException {
         boolean areAllSound = true;
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
             if (byKey.get(image.key()) instanceof ReplicaReplay replica) {
-                enqueueUncommitted(replica, image);
+                enqueueUncommitted(replica, image, unreadable);
                 areAllSound &= !replica.hasLostEntries();
             }
         }
@@ -63,9 +64,15 @@ final class LogReplay {
         return SharedWork.offer(tasks, helpers);
     }
 
-    private void enqueueUncommitted(ReplicaReplay replica, Checkpoint.ReplicaImage image) throws IOException {
+    private void enqueueUncommitted(ReplicaReplay replica, Checkpoint.ReplicaImage image, UnreadableSegments unreadable)
+            throws IOException {
         for (JournalTail.Extent extent : image.uncommitted()) {
-            LogRecord record = read(extent);
+            LogRecord record = null;
+            try {
+                record = read(extent);
+            } catch (IOException e) {
+                unreadable.note(Objects.requireNonNull(files.holding(extent.address())), e);
+            }
             if (record == null || record.replica() != image.key()) {
                 replica.loseFrom(extent.address());
                 return;

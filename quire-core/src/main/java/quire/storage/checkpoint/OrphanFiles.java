@@ -14,7 +14,7 @@ import quire.storage.log.TablesOfContents;
 
 /** The store's files that a recovery has found no use for, and what becomes of them. Other files are left alone. */
 public final class OrphanFiles {
-    private static final String SET_ASIDE = "set-aside-";
+    static final String SET_ASIDE = "set-aside-";
 
     private final Disk disk;
     private final SortedMap<String, Long> listing;
@@ -59,7 +59,7 @@ public final class OrphanFiles {
     }
 
     /** After a loss, once a new checkpoint is durable: renames the data files that couldn't be used. */
-    public void setAside() throws IOException {
+    void setAside() throws IOException {
         for (String name : names) {
             if (mayBeTheOnlyCopy(name)) {
                 disk.rename(name, SET_ASIDE + name);

@@ -4,12 +4,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /** Reads zeros for what the device can't read. They fail their checksums, and are then mended like any other damage. */
-final class BadSectors {
+public final class BadSectors {
     private static final int PAGE_BYTES = 4096;
 
     private BadSectors() {}
 
-    static void readAround(Disk disk, String name, long position, ByteBuffer into) throws IOException {
+    public static void readAround(Disk disk, String name, long position, ByteBuffer into) throws IOException {
         int start = into.position();
         if (tryRead(disk, name, position, into)) {
             return;
@@ -35,11 +35,15 @@ final class BadSectors {
             disk.read(name, position, into);
             return true;
         } catch (IOException e) {
-            // The subclasses mean that the file is closed or can't be opened, which says nothing about its bytes.
-            if (e.getClass() != IOException.class) {
+            if (!mayExplain(e)) {
                 throw e;
             }
             return false;
         }
+    }
+
+    /** The subclasses mean that the file is closed or can't be opened, which says nothing about its bytes. */
+    public static boolean mayExplain(IOException error) {
+        return error.getClass() == IOException.class;
     }
 }

@@ -7,4 +7,8 @@ public final class DiskFullException extends IOException {
     DiskFullException(Disk disk, IOException cause) {
         super("There is no space left for " + disk + ". Free some, or enlarge the disk.", cause);
     }
+
+    public DiskFullException(String message) {
+        super(message);
+    }
 }

@@ -30,6 +30,9 @@ public final class ReservedSpaceDisk implements Disk {
     private final Predicate<String> isForCheckpoint;
     private final int pieceBytes;
     private int pieces;
+    /** So many more of them are for checkpoints alone, since a whole one needs room beside the old. */
+    private int statePieces;
+
     private volatile boolean drawnOn;
 
     /** @param isForCheckpoint given a file's name, says whether a checkpoint needs it written */
@@ -47,8 +50,16 @@ public final class ReservedSpaceDisk implements Disk {
         return pieces;
     }
 
-    public int sparePieces() {
-        return spareOf(pieces());
+    public synchronized int sparePieces() {
+        return spareOf(pieces - statePieces);
+    }
+
+    public synchronized int statePieces() {
+        return statePieces;
+    }
+
+    public synchronized void keepForState(int count) {
+        statePieces = Math.min(count, pieces);
     }
 
     public static int spareOf(int pieces) {
@@ -104,11 +115,19 @@ public final class ReservedSpaceDisk implements Disk {
                     throw e;
                 }
                 drawnOn = true;
-                if (!giveUpPiece(isForCheckpoint.test(name) ? 0 : CHECKPOINT_PIECES)) {
+                if (!giveUpPieceFor(name)) {
                     throw new DiskFullException(disk, e);
                 }
             }
         }
+    }
+
+    private synchronized boolean giveUpPieceFor(String name) throws IOException {
+        if (!isForCheckpoint.test(name)) {
+            return giveUpPiece(CHECKPOINT_PIECES + statePieces);
+        }
+        statePieces = Math.max(0, statePieces - 1);
+        return giveUpPiece(0);
     }
 
     /** Returns false if it has no more than it should keep. */

@@ -4,8 +4,11 @@ import it.unimi.dsi.fastutil.objects.ObjectArrayFIFOQueue;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import quire.model.PartitionMap;
@@ -80,8 +83,35 @@ public final class Memtable {
         copies.put(entry, entry);
     }
 
+    /** The ids of the partitions that it has entries for. */
+    public Set<Long> partitionIds() {
+        Set<Long> ids = new HashSet<>();
+        recent.values().forEach(partition -> ids.add(partition.partitionId()));
+        copies.keySet().forEach(copy -> ids.add(copy.partitionId()));
+        return ids;
+    }
+
+    /**
+     * Drops the entries of a deleted partition, all of which are from before a journal time. Its id may return at lower
+     * offsets, and searches need each partition's entries in order.
+     */
+    public void forget(long partitionId, long beforeMillis) {
+        if (recent.get(partitionId) instanceof RecentBatches partition
+                && partition.get(partition.size() - 1).timeMillis() < beforeMillis) {
+            recent.remove(partitionId);
+        }
+        copiesOf(partitionId, 0).values().removeIf(copy -> copy.timeMillis() < beforeMillis);
+    }
+
+    private boolean isCurrent(RecentBatches partition) {
+        return recent.get(partition.partitionId()) == partition;
+    }
+
     public Taken take() {
-        List<RecentBatches> taken = changed.stream().map(RecentBatches::take).toList();
+        List<RecentBatches> taken = changed.stream()
+                .filter(this::isCurrent)
+                .map(RecentBatches::take)
+                .toList();
         changed.clear();
         return new Taken(this, added, taken, List.copyOf(copies.values()));
     }
@@ -95,7 +125,7 @@ public final class Memtable {
         while (added - size() < addedAndIndexed
                 && (size() > keepAtMost || commitOrder.first().oldestAddress() < beforeAddress)) {
             RecentBatches partition = commitOrder.dequeue();
-            if (partition.removeOldest()) {
+            if (partition.removeOldest() && isCurrent(partition)) {
                 recent.remove(partition.partitionId());
             }
         }
@@ -106,11 +136,15 @@ public final class Memtable {
     }
 
     public IndexCursor seekCopies(IndexQuery query) {
-        var before = new IndexEntry(replica, query.partitionId(), query.offset(), 0, 0, 0, 0, 0, 0, 0, 0);
-        var last = new IndexEntry(replica, query.partitionId(), Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, 0);
         return IndexCursor.over(
-                        copies.subMap(before, false, last, true).values().iterator())
+                        copiesOf(query.partitionId(), query.offset()).values().iterator())
                 .filter(query::selects);
+    }
+
+    private Map<IndexEntry, IndexEntry> copiesOf(long partitionId, long afterOffset) {
+        var before = new IndexEntry(replica, partitionId, afterOffset, 0, 0, 0, 0, 0, 0, 0, 0);
+        var last = new IndexEntry(replica, partitionId, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, 0, 0);
+        return copies.subMap(before, false, last, true);
     }
 
     public IndexCursor seekCommitted(IndexQuery query) {

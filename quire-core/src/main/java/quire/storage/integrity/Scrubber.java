@@ -26,6 +26,7 @@ public final class Scrubber {
     private static final long STEP_MILLIS = 1_000;
 
     private static final int MIN_STEP_BYTES = 16 << 10;
+    private static final int STEPS_PER_NOTE = 300;
 
     private final Disk disk;
     private final DataFiles files;
@@ -35,16 +36,25 @@ public final class Scrubber {
     private final int stepBytes;
 
     private final RunReader runReader;
+    private final ScrubPosition position;
 
     private final Deque<DataFile> unchecked = new ArrayDeque<>();
     private final Deque<IndexRun> runs = new ArrayDeque<>();
     private long address;
+    private long stepsInPass;
     private @Nullable IndexCursor runEntries;
     private long nextStepMillis = Long.MIN_VALUE;
     private long nextPassMillis = Long.MIN_VALUE;
     private long passedAtHealthVersion;
 
-    public Scrubber(Disk disk, DataFiles files, RunIndex index, StoreCounters counters, StoreConfig config) {
+    public Scrubber(
+            Disk disk,
+            DataFiles files,
+            RunIndex index,
+            StoreCounters counters,
+            StoreConfig config,
+            ScrubPosition position) {
+        this.position = position;
         this.disk = disk;
         this.files = files;
         this.index = index;
@@ -65,11 +75,20 @@ public final class Scrubber {
         if (unchecked.isEmpty() && runs.isEmpty() && isDue) {
             passedAtHealthVersion = index.health().version();
             nextPassMillis = snapshot.nowMillis() + config.scrubEveryMillis();
+            stepsInPass = 0;
             unchecked.addAll(files.all());
+            for (int left = unchecked.size(); left > 0 && unchecked.getFirst().address() < position.address(); left--) {
+                unchecked.addLast(unchecked.removeFirst());
+            }
             runs.addAll(index.runs());
         }
         for (long bytes = 0; bytes < stepBytes && !unchecked.isEmpty(); ) {
             bytes += checkFile(unchecked.getFirst(), snapshot);
+        }
+        if (unchecked.isEmpty()) {
+            position.clear();
+        } else if (++stepsInPass % STEPS_PER_NOTE == 0) {
+            position.set(unchecked.getFirst().address());
         }
         if (!runs.isEmpty()) {
             checkRun(runs.getFirst());

@@ -23,6 +23,7 @@ public final class LogRecordScanner {
     private long windowAddress;
     private IntPredicate mayFollowGap = _ -> true;
     private long giveUpAddress = Long.MAX_VALUE;
+    private int readAheadBytes = WINDOW_BYTES;
 
     public LogRecordScanner(Disk disk, DataFile file, long fromAddress, long endAddress) {
         this.disk = disk;
@@ -90,7 +91,7 @@ public final class LogRecordScanner {
             return false;
         }
         if (address + length > windowAddress + window.limit()) {
-            int wanted = (int) Math.min(Math.max(length, WINDOW_BYTES), endAddress - address);
+            int wanted = (int) Math.min(Math.max(length, readAheadBytes), endAddress - address);
             window = window.capacity() < wanted
                     ? ByteBuffer.allocate(wanted)
                     : window.clear().limit(wanted);
@@ -99,6 +100,14 @@ public final class LogRecordScanner {
                 disk.read(file.name(), address - file.address(), window);
             } catch (NoSuchFileException gone) {
                 // It has no records, like one that was cut short.
+            } catch (IOException unreadable) {
+                window.limit(0);
+                if (wanted == length) {
+                    throw unreadable;
+                }
+                // The bad sector may lie beyond all that is needed.
+                readAheadBytes = 0;
+                return load(length);
             }
             if (window.flip().limit() < wanted) {
                 endAddress = address + window.limit();

@@ -6,7 +6,10 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quire.model.OffsetRange;
+import quire.model.Ticks;
 import quire.storage.Replica;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
@@ -28,6 +31,9 @@ public final class LogStore implements Store {
     /** How many checkpoints' worth of log may pile up, which bounds both a restart and the memtables. */
     private static final int MAX_CHECKPOINTS_BEHIND = 6;
 
+    private static final int STALLED_AFTER_TICKS = 2 * Ticks.PER_SECOND;
+    private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
+
     private final StoreConfig config;
     private final Disk disk;
     private final long diskId;
@@ -41,6 +47,8 @@ public final class LogStore implements Store {
     private final TopicEraser eraser;
     private final GivenUpFiles givenUp;
     private final Supplier<StoreStats> stats;
+    private long lastReplayWork;
+    private long ticksBehind;
 
     /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
     public static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
@@ -151,6 +159,12 @@ public final class LogStore implements Store {
         log.tick();
         checkpointer.tick(nowMillis, space() != Space.ENOUGH);
         housekeeper.tick(replicas.snapshot(nowMillis));
+        ticksBehind = isFarBehind() && checkpointer.replayWork() >= lastReplayWork ? ticksBehind + 1 : 0;
+        lastReplayWork = checkpointer.replayWork();
+        if (ticksBehind == STALLED_AFTER_TICKS) {
+            LOG.warn(
+                    "Checkpoints in {} have stalled, so this node makes way for other replicas. Check the disk.", disk);
+        }
     }
 
     @Override
@@ -160,9 +174,16 @@ public final class LogStore implements Store {
 
     @Override
     public boolean isBacklogged() {
-        return unflushedBytes() > config.cacheBytes() / 4
-                || checkpointer.replayWork()
-                        > (long) MAX_CHECKPOINTS_BEHIND * Math.max(config.checkpointBytes(), 64 << 10);
+        return unflushedBytes() > config.cacheBytes() / 4 || isFarBehind();
+    }
+
+    private boolean isFarBehind() {
+        return checkpointer.replayWork() > (long) MAX_CHECKPOINTS_BEHIND * Math.max(config.checkpointBytes(), 64 << 10);
+    }
+
+    @Override
+    public boolean isStalled() {
+        return ticksBehind >= STALLED_AFTER_TICKS;
     }
 
     @Override

@@ -21,6 +21,7 @@ import quire.storage.index.IndexRun;
 import quire.storage.index.RunIndex;
 import quire.storage.integrity.HoleAudit;
 import quire.storage.integrity.IndexRebuild;
+import quire.storage.integrity.ScrubPosition;
 import quire.storage.integrity.Scrubber;
 import quire.storage.log.DamageMarks;
 import quire.storage.log.DataFile;
@@ -119,7 +120,8 @@ final class StoreAssembler {
         long diskId = lastDiskId != 0 && recovery.losses().isEmpty() ? lastDiskId : random.nextLong(1, Long.MAX_VALUE);
         long finishedRun = CleanStop.recall(disk, recovery);
         LogWriter log = log(random);
-        SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, disk);
+        var pair = new CheckpointFiles(disk, config, counters);
+        SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, pair::stateBytes, disk);
         // The background thread has a generator of its own, since they need not be safe to share.
         Reclaimer reclaimer = reclaimer(log, gauge, new SplittableRandom(random.nextLong()));
         TopicEraser eraser = new TopicEraser(
@@ -129,12 +131,12 @@ final class StoreAssembler {
         Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser, givenUp);
         StoredReplicas replicas = new StoredReplicas(log, cache, files, registry, tasks, random, this::reader);
         recovery.tails().forEach(replicas::adopt);
-        Checkpointer checkpointer = checkpointer(log, replicas, diskId);
+        Checkpointer checkpointer = checkpointer(pair, log, replicas, diskId);
 
         checkpointer.goOnFrom(recovery);
         if (recovery.needsCheckpoint()) {
             checkpointer.checkpointNow();
-            recovery.orphans().setAside();
+            recovery.setAside();
         }
         gauge.measure(recovery.freshAddress());
         long recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
@@ -180,8 +182,7 @@ final class StoreAssembler {
         });
     }
 
-    private Checkpointer checkpointer(LogWriter log, StoredReplicas replicas, long diskId) {
-        var pair = new CheckpointFiles(disk, config, counters);
+    private Checkpointer checkpointer(CheckpointFiles pair, LogWriter log, StoredReplicas replicas, long diskId) {
         var writer = new CheckpointWriter(pair, files, index, retired, log, replicas.all(), diskId);
         return new Checkpointer(writer, pair, log, retired, tasks, config);
     }
@@ -214,10 +215,11 @@ final class StoreAssembler {
     }
 
     private Housekeeper housekeeper(
-            LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser, GivenUpFiles givenUp) {
+            LogWriter log, SpaceGauge gauge, Reclaimer reclaimer, TopicEraser eraser, GivenUpFiles givenUp)
+            throws IOException {
         var rebuild = new IndexRebuild(index, disk, files, registry::isLive, contents);
         var audit = new HoleAudit(index.health(), registry, config, this::reader, this::isInGap);
-        var scrubber = new Scrubber(disk, files, index, counters, config);
+        var scrubber = new Scrubber(disk, files, index, counters, config, new ScrubPosition(disk, recovery.listing()));
         List<Housekeeper.Job> jobs = List.of(
                 eraser::step,
                 givenUp::step,

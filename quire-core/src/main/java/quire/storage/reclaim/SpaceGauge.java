@@ -23,14 +23,25 @@ public final class SpaceGauge {
     private final StoreConfig config;
     private final DataFiles files;
     private final LongSupplier otherBytes;
+    private final LongSupplier stateBytes;
     private final ReservedSpaceDisk reserve;
 
     private volatile Reading reading =
             new Reading(0, 0, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE);
     private boolean hasRoomToSpare;
+    private boolean hasAdjusted;
 
-    /** @param otherBytes what the store takes besides its data files and the reserve */
-    public SpaceGauge(StoreConfig config, DataFiles files, LongSupplier otherBytes, ReservedSpaceDisk reserve) {
+    /**
+     * @param otherBytes what the store takes besides its data files and the reserve
+     * @param stateBytes the size of the last whole checkpoint
+     */
+    public SpaceGauge(
+            StoreConfig config,
+            DataFiles files,
+            LongSupplier otherBytes,
+            LongSupplier stateBytes,
+            ReservedSpaceDisk reserve) {
+        this.stateBytes = stateBytes;
         this.config = config;
         this.files = files;
         this.otherBytes = otherBytes;
@@ -106,9 +117,15 @@ public final class SpaceGauge {
                 ReservedSpaceDisk.MAX_PIECES);
     }
 
-    /** The reserve grows and shrinks with the data, a piece at a time, so an empty node takes little. */
+    /** The reserve grows and shrinks with the data and the state, a piece at a time, so an empty node takes little. */
     public void adjustReserve() throws IOException {
-        int wanted = wantedPieces();
+        // Two copies, of a state that may have grown by half.
+        int forState = (int) (3 * stateBytes.getAsLong() / config.reservePieceBytes());
+        int wanted = wantedPieces() + forState;
+        if (hasRoomToSpare || !hasAdjusted) {
+            hasAdjusted = true;
+            reserve.keepForState(Math.clamp(reserve.pieces() - wantedPieces(), 0, forState));
+        }
         if (hasRoomToSpare && reserve.pieces() < wanted) {
             hasRoomToSpare = reserve.addPiece();
         } else if (hasRoomToSpare && reserve.pieces() > wanted * 3 / 2) {

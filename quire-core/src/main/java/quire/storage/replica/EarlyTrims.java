@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import quire.model.Payload.Trim;
 import quire.partition.JournalState;
 import quire.partition.Partition;
@@ -42,6 +43,12 @@ final class EarlyTrims {
             }
         }
         return new EarlyTrims(merged, freedBytes);
+    }
+
+    /** Those of some partitions, without any that the state has reached. */
+    EarlyTrims only(LongPredicate isKept, JournalState state) {
+        return NONE.with(
+                list().stream().filter(trim -> isKept.test(trim.partitionId())).toList(), state);
     }
 
     private boolean isEmpty() {

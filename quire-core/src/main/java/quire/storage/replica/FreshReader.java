@@ -54,7 +54,8 @@ record FreshReader(ReplicaContents replica, LogCache cache) {
             return null;
         }
         IndexEntry found = new LogRecord(address, header).indexEntry();
-        boolean isOwn = found.replica() == replica.key() && found.partitionId() == partitionId;
+        boolean isOwn =
+                found.replica() == replica.key() && found.partitionId() == partitionId && replica.retains(found);
         return isOwn && found.baseOffset() <= offset && offset < found.endOffset() ? found : null;
     }
 

@@ -104,6 +104,7 @@ public final class ReplicaContents {
         return partition != null
                 && entry.endOffset() > Math.max(earlyStart, partition.startOffset())
                 && entry.endOffset() <= partition.nextOffset()
+                && entry.timeMillis() >= partition.bornMillis()
                 && !wasTruncated(entry);
     }
 
@@ -140,6 +141,9 @@ public final class ReplicaContents {
 
     void applyControl(Entry entry) {
         state().apply(entry);
+        if (entry.payload() instanceof Payload.DeletePartitions(var ids)) {
+            ids.forEach(id -> memtable.forget(id, entry.timeMillis() + 1));
+        }
         if (entry.payload() instanceof Payload.Trims
                 || entry.payload() instanceof Payload.TrimSealed
                 || entry.payload() instanceof Payload.DeletePartitions) {
@@ -191,7 +195,13 @@ public final class ReplicaContents {
         if (transfer != NO_TRANSFER) {
             installed.add(transfer);
         }
+        JournalState before = state();
+        earlyTrims = earlyTrims.only(
+                id -> before.partition(id) instanceof Partition held && state.successorOf(held) != null, state);
         basis = new Basis(state, NO_TRANSFER, installed);
+        for (long id : memtable.partitionIds()) {
+            memtable.forget(id, state.partition(id) instanceof Partition held ? held.bornMillis() : Long.MAX_VALUE);
+        }
         transferBytes = 0;
         noteStateTrimmed();
     }

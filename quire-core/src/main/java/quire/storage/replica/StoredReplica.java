@@ -146,7 +146,7 @@ public final class StoredReplica implements Replica {
     @Override
     public void storeCopies(List<CommittedBatch> batches) {
         for (CommittedBatch batch : batches) {
-            int origin = batch.endOffset() <= state().nextOffset(batch.partitionId()) ? IndexEntry.MENDED : transfer();
+            int origin = state().hasApplied(batch) ? IndexEntry.MENDED : transfer();
             IndexEntry located = IndexEntry.of(
                     contents.key(),
                     batch.partitionId(),

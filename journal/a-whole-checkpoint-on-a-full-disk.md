@@ -1,0 +1,16 @@
+# A full disk never got its space back once a whole checkpoint did not fit
+
+**How it showed.** Everything had expired, and the disks stayed full, each with an unfinished pair of checkpoint files.
+
+**Cause.** No file is deleted without a checkpoint, and one in 256 is whole. If that didn't fit, it took the entire reserve, and was
+repeated for ever. Even one that fitted turned the reserve into free space, which whatever filled the disk could then take.
+
+**Fix.** A whole checkpoint is drafted together with its changes alone. If it doesn't fit, what was written is deleted, and the changes are
+appended to the old pair. It may use the reserve only if it halves the pair, or if the pair is damaged and can't go on. For that
+case the reserve has three times the last whole checkpoint more, which the log and rewriting may not use.
+
+**Test.** `LargeStateOnAFullDiskTest`.
+
+**Cost.** That much more reserve: 60 MB for 150,000 partitions on one node. While whole checkpoints are put off, a restart reads more.
+
+**What is left.** A damaged pair still waits for space if that part of the reserve isn't there, as when the disk filled before it was made.

@@ -1,0 +1,57 @@
+package quire.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import quire.storage.disk.BadSectors;
+import quire.storage.disk.Disk;
+import quire.storage.log.DataFile;
+import quire.storage.log.DataFiles;
+
+/** The segments in which a recovery needed a sector that it couldn't read. It goes on without, but destroys none of them. */
+final class UnreadableSegments {
+    private static final int COPY_BYTES = 1 << 20;
+    private static final String COPY = OrphanFiles.SET_ASIDE + "unfinished";
+
+    private final Disk disk;
+    private final Set<Long> addresses = new LinkedHashSet<>();
+
+    UnreadableSegments(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Throws the error unless it is confined to a part of the file. A device that fails every read may come back whole. */
+    void note(DataFile segment, IOException error) throws IOException {
+        if (!BadSectors.mayExplain(error) || !(canRead(segment, 0) || canRead(segment, segment.length() - 1))) {
+            throw error;
+        }
+        addresses.add(segment.address());
+    }
+
+    private boolean canRead(DataFile segment, long position) {
+        try {
+            return disk.read(segment.name(), position, 1).hasRemaining();
+        } catch (IOException unreadable) {
+            return false;
+        }
+    }
+
+    /** Sets aside those that are still in use, each leaving a copy of what the store has taken from it. */
+    void setAside(DataFiles files) throws IOException {
+        for (long address : addresses) {
+            if (files.holding(address) instanceof DataFile segment && segment.address() == address) {
+                disk.create(COPY);
+                for (long position = 0; position < segment.length(); position += COPY_BYTES) {
+                    ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(COPY_BYTES, segment.length() - position));
+                    BadSectors.readAround(disk, segment.name(), position, bytes);
+                    disk.write(COPY, position, bytes.flip());
+                }
+                disk.sync(COPY);
+                disk.rename(segment.name(), OrphanFiles.SET_ASIDE + segment.name());
+                disk.syncDirectory();
+                disk.rename(COPY, segment.name());
+            }
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package quire.storage.logstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Payload;
+import quire.storage.Store.Space;
+import quire.storage.StoreConfig;
+import quire.storage.disk.SimulatedDisk;
+
+/**
+ * Everything is 1,024 times smaller than on a node: 64 KiB segments, a reserve of 128 KiB, and "full" at 256 KiB. So a
+ * thousand partitions stand for a state of 74 MB, which is what 600,000 producers take.
+ */
+class LargeStateOnAFullDiskTest {
+    private static final StoreConfig CONFIG =
+            new StoreConfig(1, 128 << 10, 64 << 10, 32 << 10, 16 << 10, 3_600_000, 3_600_000, Long.MAX_VALUE);
+
+    private final Workload workload = new Workload(5, CONFIG);
+    private final ModelledJournal journal = workload.journals.getFirst();
+
+    LargeStateOnAFullDiskTest() throws IOException {}
+
+    @ParameterizedTest(name = "{0} idle partitions")
+    @ValueSource(ints = {100, 1500})
+    void itDigsItselfOutWhenSomeoneElseTakesEveryLastByte(int partitions) throws IOException {
+        open(partitions);
+        fill(4000);
+        // The small checkpoints don't shrink with the rest, so most of the wait for a whole one is spent beforehand.
+        trickleUntilAWholeCheckpoint();
+        int period = trickleUntilAWholeCheckpoint();
+        trickle(period - 5);
+        workload.disk().setCapacity(workload.disk().usedBytes());
+
+        stayFull(15);
+
+        expireEverythingAndExpectRoom();
+    }
+
+    @ParameterizedTest(name = "{0} idle partitions")
+    @ValueSource(ints = {100, 3000})
+    void aDiskThatTheStoreFilledItselfRecoversOnceDataExpires(int partitions) throws IOException {
+        workload.disk().setCapacity(8 << 20);
+        open(partitions);
+        while (workload.store().space() != Space.FULL) {
+            fill(10);
+        }
+
+        stayFull(300);
+
+        expireEverythingAndExpectRoom();
+    }
+
+    @Test
+    void aRestartThatMustWriteAWholeCheckpointFindsRoomInTheReserve() throws IOException {
+        open(1500);
+        fill(4000);
+        workload.settle();
+        SimulatedDisk disk = workload.disk().copy();
+        String twin = workload.files("b.checkpoint").getLast();
+        disk.truncate(twin, disk.list().getOrDefault(twin, 0L) - 1);
+        disk.setCapacity(disk.usedBytes());
+
+        workload.reopen(disk, true);
+
+        expireEverythingAndExpectRoom();
+    }
+
+    private void open(int partitions) {
+        journal.append(new Payload.OpenPartitions(
+                LongStream.rangeClosed(1, partitions).boxed().toList()));
+        journal.replica().commit(journal.replica().end());
+        workload.settle();
+    }
+
+    private void fill(int batches) {
+        for (int i = 0; i < batches; i++) {
+            journal.produce(0, 440);
+            workload.running().runFor(i % 10 == 9 ? 100 : 0);
+        }
+    }
+
+    private void stayFull(int checkpoints) {
+        workload.running().runFor(1_000);
+        assertThat(workload.store().space()).isEqualTo(Space.FULL);
+        trickle(checkpoints);
+    }
+
+    /** An entry now and then, as when one consumer group commits, is enough to keep checkpoints coming. */
+    private void trickle(int checkpoints) {
+        for (int i = 0; i < checkpoints; i++) {
+            journal.expire(0, Integer.MAX_VALUE);
+            workload.running().runFor(6_000);
+        }
+    }
+
+    private int trickleUntilAWholeCheckpoint() {
+        int checkpoints = 0;
+        for (var pair = workload.files(".checkpoint"); pair.equals(workload.files(".checkpoint")); checkpoints++) {
+            assertThat(checkpoints).isLessThan(1000);
+            trickle(1);
+        }
+        return checkpoints;
+    }
+
+    private void expireEverythingAndExpectRoom() throws IOException {
+        long usedBefore = workload.disk().usedBytes();
+        journal.expire(0, 0);
+        workload.running().runFor(600_000);
+
+        assertThat(workload.running().failures).isEmpty();
+        assertThat(journal.replica().retainedBytes()).isZero();
+        assertThat(workload.disk().usedBytes())
+                .as("bytes on the disk, with %s", workload.files(".checkpoint"))
+                .isLessThan(usedBefore / 2);
+        assertThat(workload.store().space()).isEqualTo(Space.ENOUGH);
+        workload.crashAndCheck();
+    }
+}
