@@ -130,6 +130,7 @@ final class ClusterCommand {
             LocalCluster cluster = LocalCluster.open(folder.dir);
             long running = cluster.nodes().stream().filter(LocalNode::isRunning).count();
             cluster.stop();
+            cluster.nodes().forEach(LocalNode::requireDataUnused);
             output.print(
                     Map.of("stopped", running),
                     () -> "Stopped " + running + " nodes. Their data is in " + folder.dir + ".");

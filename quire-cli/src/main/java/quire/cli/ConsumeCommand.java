@@ -6,16 +6,16 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedOutputStream;
 import java.io.Console;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -77,6 +77,23 @@ final class ConsumeCommand implements Runnable {
     /** A message may hold escape sequences. A pipe or a file gets its exact bytes. */
     private boolean toTerminal;
 
+    private final Membership membership = new Membership();
+
+    /** Tells a member that has been given no partitions from one that is yet to be given its own. */
+    private static final class Membership implements ConsumerRebalanceListener {
+        boolean isSettled;
+
+        @Override
+        public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+            isSettled = false;
+        }
+
+        @Override
+        public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+            isSettled = true;
+        }
+    }
+
     @Override
     public void run() {
         toTerminal = System.console() instanceof Console console && console.isTerminal();
@@ -94,7 +111,7 @@ final class ConsumeCommand implements Runnable {
             List<TopicPartition> partitions = partitions(consumer);
             Map<TopicPartition, Long> ends = untilEnd ? consumer.endOffsets(partitions) : Map.of();
             if (group != null) {
-                consumer.subscribe(List.of(topic));
+                consumer.subscribe(List.of(topic), membership);
             } else {
                 consumer.assign(partitions);
             }
@@ -131,7 +148,7 @@ final class ConsumeCommand implements Runnable {
     }
 
     private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer) {
-        var out = new PrintStream(new BufferedOutputStream(new FileOutputStream(FileDescriptor.out)));
+        var out = new PrintStream(new BufferedOutputStream(new Stdout()));
         while (remaining > 0 && !(untilEnd && hasReached(ends, consumer))) {
             var printed = new HashMap<TopicPartition, OffsetAndMetadata>();
             for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
@@ -153,8 +170,8 @@ final class ConsumeCommand implements Runnable {
         }
     }
 
-    private static boolean hasReached(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
-        return !consumer.assignment().isEmpty()
+    private boolean hasReached(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
+        return (group == null || membership.isSettled)
                 && consumer.assignment().stream()
                         .allMatch(each -> consumer.position(each) >= ends.getOrDefault(each, 0L));
     }

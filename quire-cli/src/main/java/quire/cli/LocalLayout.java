@@ -48,8 +48,19 @@ public record LocalLayout(Path dir, int nodes, int controllers, int port, Map<St
                     CommandFailure.MISUSED,
                     "there is no room for " + nodes + " nodes of four ports each from port " + port);
         }
-        dir = dir.toAbsolutePath().normalize();
+        dir = withoutLinks(dir.toAbsolutePath());
         settings = Map.copyOf(settings);
+    }
+
+    /** A node's process is known by the path of its data, so there must be only one way to spell that. */
+    private static Path withoutLinks(Path path) {
+        try {
+            return path.toRealPath();
+        } catch (IOException notMadeYet) {
+            return path.getParent() instanceof Path parent
+                    ? withoutLinks(parent).resolve(path.getFileName()).normalize()
+                    : path;
+        }
     }
 
     /** With default settings. */

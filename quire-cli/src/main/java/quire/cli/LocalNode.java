@@ -4,10 +4,12 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -129,6 +131,26 @@ public final class LocalNode {
         boolean stopped = Poll.until(PATIENCE, () -> !isRunning());
         kill();
         return stopped;
+    }
+
+    /** Fails if a process that the pid file doesn't name still has the data. An ending one takes a moment to let go. */
+    void requireDataUnused() {
+        if (!Poll.until(Duration.ofSeconds(5), this::isDataUnused)) {
+            throw new CommandFailure("node " + id + " is still running on " + layout.data(id) + ", but "
+                    + layout.pidFile(id) + " doesn't lead to its process; stop it yourself");
+        }
+    }
+
+    private boolean isDataUnused() {
+        Path lock = layout.data(id).resolve("store/lock");
+        if (!Files.exists(lock)) {
+            return true;
+        }
+        try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.WRITE)) {
+            return channel.tryLock() != null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Known only once a process that this JVM started has ended. */

@@ -3,9 +3,9 @@ package quire.cli;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedReader;
+import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStreamReader;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -92,10 +92,9 @@ final class ProduceCommand implements Callable<Integer> {
     }
 
     private void sendLines(Producer<byte[], byte[]> producer) throws IOException {
-        // Latin-1 has a character for every byte, so a line's bytes pass through whatever their encoding.
-        var lines = new BufferedReader(new InputStreamReader(System.in, ISO_8859_1));
+        var lines = new BufferedInputStream(System.in);
         String separator = keySeparator == null ? "" : new String(keySeparator.getBytes(UTF_8), ISO_8859_1);
-        for (String line; firstFailure.get() == null && (line = lines.readLine()) != null; ) {
+        for (String line; firstFailure.get() == null && (line = readLine(lines)) != null; ) {
             int keyEnd = separator.isEmpty() ? -1 : line.indexOf(separator);
             byte[] key = keyEnd < 0 ? null : line.substring(0, keyEnd).getBytes(ISO_8859_1);
             String value = keyEnd < 0 ? line : line.substring(keyEnd + separator.length());
@@ -107,5 +106,17 @@ final class ProduceCommand implements Callable<Integer> {
                 }
             });
         }
+    }
+
+    /** Only a line feed ends a line. Latin-1 has a character for every byte, so the rest pass through whatever their encoding. */
+    private static @Nullable String readLine(InputStream in) throws IOException {
+        var line = new StringBuilder();
+        for (int next = in.read(); next != '\n'; next = in.read()) {
+            if (next < 0) {
+                return line.isEmpty() ? null : line.toString();
+            }
+            line.append((char) next);
+        }
+        return line.toString();
     }
 }

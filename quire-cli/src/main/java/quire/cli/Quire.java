@@ -1,5 +1,6 @@
 package quire.cli;
 
+import java.io.PrintStream;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -51,6 +52,7 @@ public final class Quire {
     boolean version;
 
     public static void main(String[] args) {
+        System.setOut(new PrintStream(new Stdout(), true, System.out.charset()));
         System.exit(run(args));
     }
 

@@ -72,6 +72,10 @@ final class TenantImportCommand implements Callable<Integer> {
             } else if (row.generated) {
                 output.printLine(
                         Map.of("login", row.name, "password", row.password), () -> row.name + "," + row.password);
+                if (System.out.checkError()) {
+                    throw new CommandFailure(
+                            "nobody reads the output, so the passwords from " + row.name + " on are lost");
+                }
             }
         }
         return Collections.frequency(refusals, "");

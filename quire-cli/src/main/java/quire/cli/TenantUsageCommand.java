@@ -1,6 +1,10 @@
 package quire.cli;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +18,7 @@ import quire.kafka.quota.Usage;
 @Command(
         name = "usage",
         description = {
-            "Show what tenants have used, added up over the running nodes since each one started.",
+            "Show what tenants have used, added up over the nodes. Fails if any share is missing.",
             "Traffic is counted once any tenant has been created or given a quota."
         },
         footer = "%nExample:%n  quire tenant usage acme")
@@ -29,22 +33,17 @@ final class TenantUsageCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
+    private final SortedMap<String, Usage> totals = new TreeMap<>();
+    private final List<String> gaps = new ArrayList<>();
+
     @Override
     public Integer call() {
-        var totals = new TreeMap<String, Usage>();
-        boolean complete = true;
         ClusterReport cluster = api.cluster();
-        for (ClusterReport.Node node : cluster.nodes()) {
-            try {
-                new TenantClient(api.of(Bootstrap.parse(node.address())))
-                        .usage(tenant)
-                        .tenants()
-                        .forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
-            } catch (IOException _) {
-                System.err.println("Node " + node.id() + " doesn't answer, so its share is missing.");
-                complete = false;
-            }
+        if (!addUp(cluster)) {
+            // Moves and handovers are soon over.
+            Poll.until(Duration.ofSeconds(3), () -> addUp(api.cluster()));
         }
+        gaps.forEach(System.err::println);
         output.print(totals.values(), () -> {
             var table = new Table("TENANT", "BYTES-IN", "BYTES-OUT", "REQUESTS", "CONNECTIONS", "STORED-BYTES");
             totals.values()
@@ -58,6 +57,29 @@ final class TenantUsageCommand implements Callable<Integer> {
             return table;
         });
         ClusterApi.requireCurrent(cluster);
-        return complete ? 0 : CommandFailure.FAILED;
+        return gaps.isEmpty() ? 0 : CommandFailure.FAILED;
+    }
+
+    /** Returns whether every partition had a size. */
+    private boolean addUp(ClusterReport cluster) {
+        totals.clear();
+        gaps.clear();
+        for (ClusterReport.Node node : cluster.nodes()) {
+            try {
+                new TenantClient(api.of(Bootstrap.parse(node.address())))
+                        .usage(tenant)
+                        .tenants()
+                        .forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
+            } catch (IOException _) {
+                gaps.add("Node " + node.id() + " doesn't answer, so its share is missing.");
+            }
+        }
+        boolean sized = totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)
+                && cluster.journals().stream()
+                        .allMatch(journal -> journal.leader() != null || journal.partitions() == 0);
+        if (!sized) {
+            gaps.add("Some partitions are moving or have no leader, so their stored bytes are missing.");
+        }
+        return sized;
     }
 }

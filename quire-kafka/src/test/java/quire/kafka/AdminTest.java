@@ -11,6 +11,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quire.model.Quota;
 
 /** The stock admin client against the front end. */
 class AdminTest {
@@ -74,6 +76,29 @@ class AdminTest {
                 .get();
 
         assertThat(admin.listTopics().names().get()).isEmpty();
+    }
+
+    @Test
+    void aDryRunMeetsTheQuotaThatTheRealOneWould() throws Exception {
+        node.broker.createTopic(ORDERS, 4);
+        node.broker.putTenant("shop", List.of(), Map.of(Quota.PARTITIONS, 10L));
+        var dryCreation = new CreateTopicsOptions().validateOnly(true);
+        var dryGrowth = new CreatePartitionsOptions().validateOnly(true);
+        var first = new NewTopic("shop.first", 6, (short) 3);
+        var second = new NewTopic("shop.second", 1, (short) 3);
+
+        admin.createTopics(List.of(first), dryCreation).all().get();
+        admin.createPartitions(Map.of(ORDERS, NewPartitions.increaseTo(10)), dryGrowth)
+                .all()
+                .get();
+
+        assertRefused(
+                admin.createTopics(List.of(first, second), dryCreation).all(), Errors.POLICY_VIOLATION, "at most 10");
+        assertRefused(
+                admin.createPartitions(Map.of(ORDERS, NewPartitions.increaseTo(11)), dryGrowth)
+                        .all(),
+                Errors.POLICY_VIOLATION,
+                "at most 10");
     }
 
     @Test

@@ -153,6 +153,16 @@ class MovingPartitionTest {
     }
 
     @Test
+    void aListingOfSizesIsRefusedRatherThanLeaveOutAPartitionThatDoesNotArrive() {
+        write(producer, ORDERS, 0, batch("paid"));
+        node.broker.beginMove(topic, 0, 1);
+
+        consumer.send(new DescribeLogDirsRequestData().setTopics(null));
+
+        assertThat(consumer.isClosedByServer()).isTrue();
+    }
+
+    @Test
     void andSoDoesATenantsUsage() {
         write(producer, ORDERS, 0, batch("paid"));
         long stored = node.server.accounts().usage("shop").storedBytes();
@@ -164,6 +174,14 @@ class MovingPartitionTest {
         node.broker.finishMove(route);
 
         assertThat(usage.join().storedBytes()).isPositive().isEqualTo(stored);
+    }
+
+    @Test
+    void usageSaysHowManyPartitionsItCouldNotSize() {
+        write(producer, ORDERS, 0, batch("paid"));
+        node.broker.beginMove(topic, 0, 1);
+
+        assertThat(node.server.accounts().usage("shop").unsizedPartitions()).isOne();
     }
 
     @Test

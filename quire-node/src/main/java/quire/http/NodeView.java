@@ -50,6 +50,12 @@ public interface NodeView {
 
     Accounts accounts();
 
+    /** Returns whether the accounts' totals so far would outlast a crash. It may wait seconds, so not for the port's thread. */
+    boolean saveUsage();
+
+    /** When those totals began from zero. */
+    long usageSinceMillis();
+
     KafkaStats clients();
 
     /** What it has sent to other nodes since it started. */

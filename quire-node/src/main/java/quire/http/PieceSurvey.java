@@ -38,6 +38,9 @@ record PieceSurvey(NodeView node) {
                     .forEach(leader -> askers.execute(
                             () -> ask(leader, topic).forEach(each -> found.put(each.partition(), each))));
         }
+        if (node.broker().cluster().catalog().topic(topic.number()) == null) {
+            throw new ApiException(ApiException.NOT_FOUND, "topic " + topic.name() + " has just been deleted");
+        }
         List<Partition> partitions = new ArrayList<>();
         for (int index = 0; index < routes.size(); index++) {
             Route route = routes.get(index);
@@ -50,10 +53,10 @@ record PieceSurvey(NodeView node) {
     }
 
     private List<Partition> ask(NodeInfo leader, Topic topic) {
-        if (leader.id() == node.broker().nodeId()) {
-            return ofThisNode(topic.number()).partitions();
-        }
         try {
+            if (leader.id() == node.broker().nodeId()) {
+                return ofThisNode(topic.number()).partitions();
+            }
             return new ApiClient(leader.address(), PATIENCE, Access.ofNode(node.tls()))
                     .piecesServed(topic.number())
                     .partitions();

@@ -29,9 +29,10 @@ public record TenantReport(
     /**
      * {@code /api/usage}: one node's share.
      *
-     * @param sinceMillis when the node started. Its totals begin again from zero whenever this changes.
+     * @param sinceMillis when the totals began from zero, as they do on an empty disk
+     * @param saved whether they are on the disk, so that a crash can't lower them
      */
-    public record NodeUsage(int node, long sinceMillis, List<Usage> tenants) {}
+    public record NodeUsage(int node, long sinceMillis, boolean saved, List<Usage> tenants) {}
 
     static TenantReport of(String name, Catalog catalog) {
         Tenant row = catalog.tenants().named(name);

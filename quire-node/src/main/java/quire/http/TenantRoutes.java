@@ -1,6 +1,5 @@
 package quire.http;
 
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -39,8 +38,10 @@ record TenantRoutes(NodeView node, Orders orders) {
         List<Usage> usage = request.has("tenant")
                 ? List.of(node.accounts().usage(request.text("tenant")))
                 : node.accounts().usage();
-        return Response.json(new TenantReport.NodeUsage(
-                node.broker().nodeId(), ManagementFactory.getRuntimeMXBean().getStartTime(), usage));
+        // So that no total falls below what was once reported. A full disk is just when an operator asks, so it is no
+        // refusal.
+        boolean saved = node.saveUsage();
+        return Response.json(new TenantReport.NodeUsage(node.broker().nodeId(), node.usageSinceMillis(), saved, usage));
     }
 
     /** Answers with why each tenant wasn't created, or an empty string if it was. */

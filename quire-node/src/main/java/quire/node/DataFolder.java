@@ -73,7 +73,7 @@ final class DataFolder {
             String[] inside = entry.toFile().list();
             return inside != null && inside.length == 0;
         }
-        return HARMLESS.contains(name);
+        return HARMLESS.contains(name) || UsageFiles.NAMES.contains(name);
     }
 
     private static List<Path> list(Path folder) throws IOException {

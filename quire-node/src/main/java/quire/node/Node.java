@@ -31,6 +31,7 @@ import quire.kafka.Progress;
 import quire.kafka.QuorumView;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
+import quire.model.MalformedException;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.security.TlsLibrary;
@@ -53,6 +54,7 @@ public final class Node implements NodeView {
     private final Groups groups;
     private final KafkaServer kafka;
     private final StallWatch stallWatch = new StallWatch(this::progress);
+    private final UsageKeeper usage;
     private final HttpServer http;
 
     private Node(NodeConfig config) throws IOException {
@@ -71,7 +73,9 @@ public final class Node implements NodeView {
         this.groups = Groups.start(host.broker());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
+        this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
         this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
+        usage.start();
         host.start(voter);
         stallWatch.start();
     }
@@ -103,7 +107,15 @@ public final class Node implements NodeView {
     /** @throws IOException with a one-line message; the caller should then end the process */
     public static Node start(NodeConfig config) throws IOException {
         PrivateFiles.fromNowOn();
-        Node node = new Node(config);
+        Node node;
+        try {
+            node = new Node(config);
+        } catch (MalformedException e) {
+            throw new IOException(
+                    config.data() + " holds data that this version of Quire can't read (" + e.getMessage()
+                            + "); run the version that wrote it",
+                    e);
+        }
         // Only now is the folder known to be this node's.
         PrivateFiles.closeOff(config.data());
         if (config.isOpenToTheNetwork()) {
@@ -135,6 +147,7 @@ public final class Node implements NodeView {
         kafka.close();
         groups.close();
         http.close();
+        usage.close();
         if (voter != null) {
             voter.quorum().close();
         }
@@ -217,6 +230,16 @@ public final class Node implements NodeView {
     @Override
     public Accounts accounts() {
         return kafka.accounts();
+    }
+
+    @Override
+    public boolean saveUsage() {
+        return usage.save();
+    }
+
+    @Override
+    public long usageSinceMillis() {
+        return usage.sinceMillis();
     }
 
     @Override

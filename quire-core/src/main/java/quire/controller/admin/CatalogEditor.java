@@ -19,13 +19,11 @@ import quire.model.AdminResult;
 import quire.model.AdminResult.Code;
 import quire.model.Catalog;
 import quire.model.Change;
-import quire.model.Quota;
+import quire.model.PartitionLimits;
 import quire.model.Topic;
 
 /** Decides the catalog's changes for one commit. */
 final class CatalogEditor {
-    private static final int MAX_CLUSTER_PARTITIONS = 4_000_000;
-
     private final Catalog catalog;
     private final PendingCommit pending;
     private final PartitionAssigner assigner;
@@ -136,27 +134,8 @@ final class CatalogEditor {
     }
 
     private AdminResult checkRoom(String topic, int had, int wanted) {
-        if (wanted <= had || wanted > Topic.MAX_PARTITIONS) {
-            return AdminResult.refused(
-                    Code.INVALID,
-                    "the topic can have from " + (had + 1) + " to " + Topic.MAX_PARTITIONS + " partitions");
-        }
-        if (partitionCount + wanted - had > MAX_CLUSTER_PARTITIONS) {
-            return AdminResult.refused(
-                    Code.INVALID, "a cluster can have at most " + MAX_CLUSTER_PARTITIONS + " partitions");
-        }
-        String tenant = Topic.tenantOf(topic);
-        long quota =
-                topic.equals(Topic.GROUPS) ? Quota.UNLIMITED : catalog.tenants().limit(tenant, Quota.PARTITIONS);
-        if (quota != Quota.UNLIMITED && partitionsOf(tenant) + wanted - had > quota) {
-            return AdminResult.refused(
-                    Code.OVER_QUOTA, "tenant " + tenant + " may have at most " + quota + " partitions");
-        }
-        if (!assigner.canPick()) {
-            return AdminResult.refused(
-                    Code.TOO_FEW_NODES, "a topic needs three running nodes, but there are " + assigner.workers());
-        }
-        return AdminResult.OK;
+        return PartitionLimits.check(
+                topic, had, wanted, partitionCount, this::partitionsOf, catalog.tenants(), pending.topology());
     }
 
     private long partitionsOf(String tenant) {

@@ -47,15 +47,6 @@ public final class PartitionAssigner {
         }
     }
 
-    /** Whether there is a journal, or nodes enough to make one. */
-    public boolean canPick() {
-        return !pending.topology().journals().isEmpty() || workers() >= JournalRow.COPIES;
-    }
-
-    public int workers() {
-        return JournalPool.workers(pending.topology()).size();
-    }
-
     /** @param siblings the tenant's topics, the newest first. Only a few are read. */
     public Topic grow(Topic topic, int partitions, Stream<Topic> siblings) {
         int had = topic.partitionCount();

@@ -62,12 +62,7 @@ final class Commands {
     /** @param check gives the command, or throws the {@link ApiException} to answer with */
     void add(Supplier<AdminCommand> check, Consumer<ApiError> answer) {
         try {
-            AdminCommand command = check.get();
-            if (validateOnly) {
-                answer.accept(ApiError.NONE);
-            } else {
-                pending.add(new Pending(command, answer));
-            }
+            pending.add(new Pending(check.get(), answer));
         } catch (ApiException e) {
             answer.accept(briefly(e));
         }
@@ -75,6 +70,11 @@ final class Commands {
 
     CompletableFuture<Void> run(Broker broker, int timeoutMillis, Executor executor) {
         if (pending.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        if (validateOnly) {
+            var dryRun = new DryRun(broker.cluster());
+            pending.forEach(each -> each.answer().accept(errorFor(each.command(), dryRun.judge(each.command()))));
             return CompletableFuture.completedFuture(null);
         }
         int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);

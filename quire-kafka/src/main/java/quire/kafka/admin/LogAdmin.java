@@ -26,10 +26,13 @@ import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
+import quire.kafka.cluster.StaleMetadataException;
 
 /** DeleteRecords and DescribeLogDirs: what partitions hold. */
 public record LogAdmin(Directory directory) {
     private static final int MAX_FRAME_BYTES = 4 << 20;
+    private static final int WAITS_FOR_ARRIVALS = 3;
+
     /** No partition has a folder of its own, so there is one notional folder for all. */
     private static final String LOG_DIR = "/journals";
 
@@ -40,8 +43,8 @@ public record LogAdmin(Directory directory) {
                         ApiKeys.DESCRIBE_LOG_DIRS,
                         DescribeLogDirsRequestData.class,
                         MAX_FRAME_BYTES,
-                        (context, request) ->
-                                new LogAdmin(directory.seenBy(context.caller())).sizes(request, context.executor())));
+                        (context, request) -> new LogAdmin(directory.seenBy(context.caller()))
+                                .sizes(request, context.executor(), WAITS_FOR_ARRIVALS)));
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(
@@ -105,15 +108,26 @@ public record LogAdmin(Directory directory) {
                 .thenApply(outcome -> outcome == Outcome.OK ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
-    /** A partition that is between two pieces has no size yet, so the answer waits a moment for those that are coming here. */
+    /**
+     * A partition that is between two pieces has no size yet, so the answer waits for those that are coming here. If they don't, it
+     * is refused as any listing that would be incomplete is, and the client asks again.
+     */
     private CompletableFuture<DescribeLogDirsResponseData> sizes(
-            DescribeLogDirsRequestData request, Executor executor) {
+            DescribeLogDirsRequestData request, Executor executor, int waitsLeft) {
         List<Directory.Question> arriving = new ArrayList<>();
         return directory
                 .whenCurrent(() -> sizesNow(request, arriving::add), executor)
-                .thenCompose(sizes -> arriving.isEmpty()
-                        ? CompletableFuture.completedFuture(sizes)
-                        : directory.awaitArrivals(arriving, executor).thenApply(_ -> sizesNow(request, _ -> {})));
+                .thenCompose(sizes -> {
+                    if (arriving.isEmpty()) {
+                        return CompletableFuture.completedFuture(sizes);
+                    }
+                    if (waitsLeft == 0) {
+                        throw new StaleMetadataException("a partition that this node is to lead has no size yet");
+                    }
+                    return directory
+                            .awaitArrivals(arriving, executor)
+                            .thenCompose(_ -> sizes(request, executor, waitsLeft - 1));
+                });
     }
 
     /** Lists the partitions that this node leads, so a sum over all nodes counts each message once. */

@@ -7,6 +7,11 @@ package quire.kafka.cluster;
  */
 public final class StaleMetadataException extends RuntimeException {
     StaleMetadataException() {
-        super("no controller could confirm that this node's metadata is current", null, false, false);
+        this("no controller could confirm that this node's metadata is current");
+    }
+
+    /** For a listing that would be incomplete for another reason. */
+    public StaleMetadataException(String reason) {
+        super(reason, null, false, false);
     }
 }

@@ -35,9 +35,16 @@ final class Account {
     private long writesHeldUntilNanos = System.nanoTime();
 
     Account(String tenant, Tenants tenants) {
-        this.tenant = tenant;
-        this.tenantId = tenants.idOf(tenant).value();
+        this(new Totals(tenant, tenants.idOf(tenant).value(), 0, 0, 0), tenants);
+    }
+
+    Account(Totals earlier, Tenants tenants) {
+        this.tenant = earlier.tenant();
+        this.tenantId = earlier.tenantId();
         this.tenants = tenants;
+        totals[Quota.BYTES_IN.ordinal()] = earlier.bytesIn();
+        totals[Quota.BYTES_OUT.ordinal()] = earlier.bytesOut();
+        totals[Quota.REQUESTS.ordinal()] = earlier.requests();
 
         long now = System.nanoTime();
         Arrays.setAll(buckets, _ -> new TokenBucket(now));
@@ -96,14 +103,24 @@ final class Account {
         return connections > 0;
     }
 
-    synchronized Usage usage(long stored) {
+    synchronized Totals totals() {
+        return new Totals(
+                tenant,
+                tenantId,
+                totals[Quota.BYTES_IN.ordinal()],
+                totals[Quota.BYTES_OUT.ordinal()],
+                totals[Quota.REQUESTS.ordinal()]);
+    }
+
+    synchronized Usage usage(long stored, long unsized) {
         return new Usage(
                 tenant,
                 totals[Quota.BYTES_IN.ordinal()],
                 totals[Quota.BYTES_OUT.ordinal()],
                 totals[Quota.REQUESTS.ordinal()],
                 connections,
-                stored);
+                stored,
+                unsized);
     }
 
     private long limit(Quota quota) {

@@ -35,6 +35,15 @@ public final class Accounts {
         this.background = background;
     }
 
+    /** Goes on from an earlier run's totals. Call it before the node has metadata, and so before anything is counted. */
+    public void restore(List<Totals> saved) {
+        saved.forEach(totals -> byTenant.put(totals.tenant(), new Account(totals, tenants)));
+    }
+
+    public List<Totals> totals() {
+        return byTenant.values().stream().map(Account::totals).toList();
+    }
+
     boolean areKept() {
         return tenants.version() != 0;
     }
@@ -72,7 +81,9 @@ public final class Accounts {
     }
 
     private boolean isGone(String tenant) {
-        return tenants.named(tenant) == null
+        // A starting node knows of no tenant yet.
+        return broker.cluster().version() > 0
+                && tenants.named(tenant) == null
                 && broker.cluster().catalog().topicsOf(tenant).isEmpty();
     }
 
@@ -84,7 +95,9 @@ public final class Accounts {
         long deadlineNanos = deadlineForArrivals();
         return names.stream()
                 .map(tenant -> usage(tenant, deadlineNanos))
-                .filter(usage -> usage.storedBytes() > 0 || byTenant.containsKey(usage.tenant()))
+                .filter(usage -> usage.storedBytes() > 0
+                        || usage.unsizedPartitions() > 0
+                        || byTenant.containsKey(usage.tenant()))
                 .toList();
     }
 
@@ -98,25 +111,30 @@ public final class Accounts {
     }
 
     private Usage usage(String tenant, long deadlineNanos) {
-        Account account = find(tenant);
-        long stored = storedBytes(tenant, deadlineNanos);
-        return account == null ? new Usage(tenant, 0, 0, 0, 0, stored) : account.usage(stored);
-    }
-
-    private long storedBytes(String tenant, long deadlineNanos) {
         long bytes = 0;
-
+        long unsized = 0;
         for (Topic topic : broker.cluster().catalog().topicsOf(tenant)) {
-
             for (int index = 0; index < topic.partitionCount(); index++) {
                 Route route = broker.cluster().catalog().routeOf(topic, index);
-                LedJournal journal = broker.led(route.journal());
-                while (journal != null && !journal.serves(route) && System.nanoTime() - deadlineNanos < 0) {
+                while (isAwaited(route) && System.nanoTime() - deadlineNanos < 0) {
                     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(2));
                 }
-                bytes += journal == null ? 0 : journal.retainedBytes(route.pieceId());
+                if (broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route)) {
+                    bytes += journal.retainedBytes(route.pieceId());
+                } else if (isToLead(route)) {
+                    unsized++;
+                }
             }
         }
-        return bytes;
+        Account account = find(tenant);
+        return account == null ? new Usage(tenant, 0, 0, 0, 0, bytes, unsized) : account.usage(bytes, unsized);
+    }
+
+    private boolean isAwaited(Route route) {
+        return isToLead(route) && !(broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route));
+    }
+
+    private boolean isToLead(Route route) {
+        return broker.cluster().topology().journal(route.journal()).leader() == broker.nodeId();
     }
 }

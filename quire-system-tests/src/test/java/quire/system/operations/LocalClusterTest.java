@@ -54,6 +54,22 @@ class LocalClusterTest {
     }
 
     @Test
+    void downFindsItsNodesThroughALinkAndFailsIfOneStillRuns(@TempDir Path elsewhere) throws IOException {
+        cluster("up", "--port", "" + layout.port()).checked();
+        Path link = Files.createSymbolicLink(elsewhere.resolve("link"), dir);
+        Path pid = Files.move(dir.resolve("node-3.pid"), elsewhere.resolve("pid"));
+
+        Result down = Processes.run("", Distribution.command(List.of("cluster", "down", "--dir", link.toString())));
+        Files.move(pid, dir.resolve("node-3.pid"));
+
+        assertThat(LocalCluster.open(dir).nodes())
+                .extracting(LocalNode::isRunning)
+                .containsExactly(false, false, true);
+        assertThat(down.exitCode()).isEqualTo(1);
+        assertThat(down.err()).contains("node 3");
+    }
+
+    @Test
     void aPortInUseIsFoundBeforeAnythingIsStartedOrWritten() throws IOException {
         try (var squatter = new ServerSocket(layout.address(3).httpPort(), 1, InetAddress.getLoopbackAddress())) {
             Result up = cluster("up", "--port", "" + layout.port());

@@ -7,12 +7,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import quire.http.Access;
@@ -20,6 +25,9 @@ import quire.http.ApiClient;
 import quire.model.Address;
 import quire.model.JournalKind;
 import quire.model.Piece;
+import quire.system.Await;
+import quire.system.Distribution;
+import quire.system.Processes;
 import quire.system.Processes.Result;
 import quire.system.TestCluster;
 
@@ -140,5 +148,60 @@ class TopicCommandsTest {
         assertThat(CLUSTER.quire("consume", "acme.jobs", "-g", "acme.workers", "--until-end")
                         .checked())
                 .isEqualTo("c\n");
+    }
+
+    @Test
+    void aCarriageReturnIsPartOfItsLine() {
+        CLUSTER.createTopic("acme.lines", 1);
+        CLUSTER.quireWithInput("one\rstill one\ntwo\r\n\nlast", "produce", "acme.lines")
+                .checked();
+
+        assertThat(CLUSTER.quire("consume", "acme.lines", "--until-end").checked())
+                .isEqualTo("one\rstill one\ntwo\r\n\nlast\n");
+    }
+
+    @Test
+    void outputThatCannotBeWrittenIsAFailureUnlessItsReaderHasHadEnough() {
+        CLUSTER.createTopic("acme.export", 1);
+        CLUSTER.quireWithInput("paid\n".repeat(100_000), "produce", "acme.export")
+                .checked();
+
+        for (String command : List.of("consume acme.export --until-end", "topic list")) {
+            Result full = inShell(command, "> /dev/full");
+            assertThat(full.exitCode()).as(command).isEqualTo(1);
+            assertThat(full.err()).hasLineCount(1).contains("could not write the output");
+        }
+        assertThat(inShell("consume acme.export", "| head -1").checked()).isEqualTo("paid\n");
+    }
+
+    @Test
+    void aMemberThatIsGivenNoPartitionHasReachedTheEnd() {
+        CLUSTER.createTopic("acme.single", 1);
+        var settings = new HashMap<>(CLUSTER.clientSettings());
+        // Members are given partitions in the order of their ids, which begin with these.
+        settings.putAll(Map.of("group.id", "acme.pair", "client.id", "a", "heartbeat.interval.ms", 100));
+        try (var first = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            first.subscribe(List.of("acme.single"));
+            Await.until(
+                    "it has the partition",
+                    Duration.ofSeconds(60),
+                    () -> first.poll(Duration.ofMillis(50)).isEmpty()
+                            && !first.assignment().isEmpty());
+
+            var second = CompletableFuture.supplyAsync(
+                    () -> CLUSTER.quire("consume", "acme.single", "--group", "acme.pair", "--until-end"));
+            Await.until(
+                    "the second member ends",
+                    Duration.ofSeconds(60),
+                    () -> first.poll(Duration.ofMillis(50)).isEmpty() && second.isDone());
+
+            assertThat(second.join().checked()).isEmpty();
+        }
+    }
+
+    private static Result inShell(String command, String redirection) {
+        var line = new ArrayList<>(List.of("bash", "-c", "set -o pipefail; \"$@\" " + redirection, "bash"));
+        line.addAll(Distribution.command(List.of((command + " --bootstrap " + CLUSTER.bootstrap()).split(" "))));
+        return Processes.run("", line);
     }
 }

@@ -1,0 +1,10 @@
+# A dry run over its quota
+
+**Seen.** Validate-only CreateTopics and CreatePartitions succeeded, and the real calls were then refused for the tenant's quota.
+
+**Cause.** The front end answered a dry run itself, and the limits were known only to the controller.
+
+**Fix.** Both ask `PartitionLimits`: the quota, the cluster's cap and too few nodes. `DryRun` counts the request's earlier topics, as the controller would. It doesn't
+apply the limit on how many changes one call may make.
+
+**Test.** `AdminTest.aDryRunMeetsTheQuota…`. **Cost.** None to speak of.

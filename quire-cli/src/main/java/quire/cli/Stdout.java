@@ -1,0 +1,32 @@
+package quire.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+
+/**
+ * Standard output that fails the command if it can't be written, which a {@link PrintStream} would keep quiet about. A reader
+ * that has had enough, such as {@code head}, is no failure, and shows only in {@link PrintStream#checkError}.
+ */
+final class Stdout extends OutputStream {
+    private final OutputStream out = new FileOutputStream(FileDescriptor.out);
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+        try {
+            out.write(bytes, offset, length);
+        } catch (IOException e) {
+            if ("Broken pipe".equals(e.getMessage())) {
+                throw e;
+            }
+            throw new CommandFailure("could not write the output: " + e.getMessage());
+        }
+    }
+}

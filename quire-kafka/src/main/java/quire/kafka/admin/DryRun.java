@@ -1,0 +1,58 @@
+package quire.kafka.admin;
+
+import java.util.HashMap;
+import java.util.Map;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Catalog;
+import quire.model.ClusterState;
+import quire.model.PartitionLimits;
+import quire.model.Topic;
+
+/** What the controller would say to one request's commands, each after those before it. The metadata must have been synced. */
+final class DryRun {
+    private final ClusterState cluster;
+    private final Catalog catalog;
+    private final Map<String, Long> partitionsByTenant = new HashMap<>();
+    private long added;
+
+    DryRun(ClusterState cluster) {
+        this.cluster = cluster;
+        this.catalog = cluster.catalog();
+    }
+
+    AdminResult judge(AdminCommand command) {
+        return switch (command) {
+            case AdminCommand.CreateTopic create -> add(create.name(), 0, create.partitions());
+            case AdminCommand.GrowTopic(long number, int partitions) ->
+                catalog.topic(number) instanceof Topic topic
+                        ? add(topic.name(), topic.partitionCount(), partitions)
+                        : AdminResult.refused(AdminResult.Code.NOT_FOUND, "the topic doesn't exist");
+            default -> AdminResult.OK;
+        };
+    }
+
+    private AdminResult add(String topic, int had, int wanted) {
+        AdminResult result = PartitionLimits.check(
+                topic,
+                had,
+                wanted,
+                catalog.partitionCount() + added,
+                this::partitionsOf,
+                catalog.tenants(),
+                cluster.topology());
+        if (result.isOk()) {
+            added += wanted - had;
+            partitionsByTenant.computeIfPresent(Topic.tenantOf(topic), (_, count) -> count + wanted - had);
+        }
+        return result;
+    }
+
+    private long partitionsOf(String tenant) {
+        return partitionsByTenant.computeIfAbsent(
+                tenant,
+                _ -> catalog.topicsOf(tenant).stream()
+                        .mapToLong(Topic::partitionCount)
+                        .sum());
+    }
+}

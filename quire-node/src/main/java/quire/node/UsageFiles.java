@@ -1,0 +1,120 @@
+package quire.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.kafka.quota.Totals;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.MalformedException;
+
+/**
+ * Holds the tenants' totals in two files. They are overwritten one after the other, so a crash or damage leaves a whole one,
+ * and a full disk needn't find new room. One thread at a time may call it.
+ */
+final class UsageFiles {
+    static final List<String> NAMES = List.of("usage.0", "usage.1");
+    private static final Logger LOG = LoggerFactory.getLogger(UsageFiles.class);
+
+    /** @param sinceMillis when the totals began from zero */
+    record Saved(long generation, long clusterId, long sinceMillis, List<Totals> totals) {}
+
+    private final List<Path> files;
+
+    /** The other may be torn or old, and so must be the first to be overwritten. */
+    private int wholeFile;
+
+    UsageFiles(Path data) {
+        files = NAMES.stream().map(data::resolve).toList();
+    }
+
+    Optional<Saved> read() {
+        List<Optional<Saved>> found = files.stream().map(UsageFiles::read).toList();
+        Optional<Saved> latest =
+                found.stream().flatMap(Optional::stream).max(Comparator.comparingLong(Saved::generation));
+        wholeFile = found.indexOf(latest);
+        return latest;
+    }
+
+    private static Optional<Saved> read(Path file) {
+        try {
+            var in = new ByteReader(Files.readAllBytes(file));
+            byte[] body = in.bytes();
+            if (body.length == 0 || in.int32() != checksum(body)) {
+                throw new MalformedException("it fails its checksum");
+            }
+            return Optional.of(decode(new ByteReader(body)));
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException | MalformedException e) {
+            LOG.warn("Could not read the tenants' usage from {}: {}", file, e.getMessage());
+            return Optional.empty();
+        }
+    }
+
+    void write(Saved saved) throws IOException {
+        byte[] body = encode(saved);
+        byte[] bytes = new ByteWriter().bytes(body).int32(checksum(body)).toArray();
+        for (int left = files.size(); left > 0; left--) {
+            overwrite(files.get(1 - wholeFile), bytes);
+            wholeFile = 1 - wholeFile;
+        }
+    }
+
+    private static void overwrite(Path file, byte[] bytes) throws IOException {
+        boolean isNew = !Files.exists(file);
+        try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+            for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
+                channel.write(rest);
+            }
+            channel.truncate(bytes.length).force(false);
+        }
+        if (isNew) {
+            try (FileChannel folder = FileChannel.open(file.resolveSibling("."), READ)) {
+                folder.force(true);
+            }
+        }
+    }
+
+    private static byte[] encode(Saved saved) {
+        return new ByteWriter()
+                .int64(saved.generation())
+                .int64(saved.clusterId())
+                .int64(saved.sinceMillis())
+                .structs(
+                        saved.totals(),
+                        (each, out) -> out.string(each.tenant())
+                                .int64(each.tenantId())
+                                .int64(each.bytesIn())
+                                .int64(each.bytesOut())
+                                .int64(each.requests()))
+                .toArray();
+    }
+
+    private static Saved decode(ByteReader in) {
+        return new Saved(
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.structs(row -> new Totals(row.string(), row.int64(), row.int64(), row.int64(), row.int64())));
+    }
+
+    private static int checksum(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,92 @@
+package quire.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.Totals;
+import quire.node.UsageFiles.Saved;
+
+/** Carries the tenants' totals across restarts. It writes only when they have changed, on a thread of its own. */
+final class UsageKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(UsageKeeper.class);
+    private static final int SAVE_SECONDS = 5;
+    private static final int PATIENCE_SECONDS = 3;
+
+    private final UsageFiles files;
+    private final Accounts accounts;
+    private final LongSupplier clusterId;
+    private final long sinceMillis;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("usage").daemon().factory());
+    private long generation;
+    private List<Totals> saved;
+    private boolean isFailing;
+
+    UsageKeeper(Path data, Accounts accounts, LongSupplier clusterId) {
+        this.files = new UsageFiles(data);
+        this.accounts = accounts;
+        this.clusterId = clusterId;
+        Optional<Saved> found = files.read();
+        Optional<Saved> ours = found.filter(each -> each.clusterId() == clusterId.getAsLong());
+        this.generation = found.map(Saved::generation).orElse(0L);
+        this.sinceMillis = ours.map(Saved::sinceMillis).orElseGet(System::currentTimeMillis);
+        this.saved = ours.map(Saved::totals).orElse(List.of());
+        accounts.restore(saved);
+    }
+
+    void start() {
+        thread.setRemoveOnCancelPolicy(true);
+        var _ = thread.scheduleWithFixedDelay(this::saveChanges, SAVE_SECONDS, SAVE_SECONDS, TimeUnit.SECONDS);
+    }
+
+    long sinceMillis() {
+        return sinceMillis;
+    }
+
+    /** Blocks, but not for long. Returns whether all that was counted before the call is on the disk. */
+    boolean save() {
+        Future<Boolean> done = thread.submit(this::saveChanges);
+        try {
+            return done.get(PATIENCE_SECONDS, TimeUnit.SECONDS);
+        } catch (ExecutionException | TimeoutException _) {
+            done.cancel(false);
+            return false;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    void close() {
+        save();
+        thread.shutdown();
+    }
+
+    private boolean saveChanges() {
+        List<Totals> totals = accounts.totals();
+        if (!isFailing && totals.equals(saved)) {
+            return true;
+        }
+        try {
+            files.write(new Saved(++generation, clusterId.getAsLong(), sinceMillis, totals));
+            saved = totals;
+            isFailing = false;
+        } catch (IOException e) {
+            if (!isFailing) {
+                LOG.warn("Could not save the tenants' usage, so a restart would lose what is new: {}", e.toString());
+            }
+            isFailing = true;
+        }
+        return !isFailing;
+    }
+}

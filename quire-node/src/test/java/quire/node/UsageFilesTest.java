@@ -1,0 +1,37 @@
+package quire.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.kafka.quota.Totals;
+import quire.node.UsageFiles.Saved;
+
+class UsageFilesTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void theTotalsOutlastAnyDamageToOneFile(int damaged, @TempDir Path data) throws IOException {
+        Path file = data.resolve(UsageFiles.NAMES.get(damaged));
+        var files = new UsageFiles(data);
+        files.write(new Saved(1, 7, 100, List.of(new Totals("shop", 3, 1, 2, 3))));
+        byte[] older = Files.readAllBytes(file);
+        var latest = new Saved(2, 7, 100, List.of(new Totals("shop", 3, 10, 20, 30)));
+        files.write(latest);
+        byte[] whole = Files.readAllBytes(file);
+
+        for (int at = 0; at < whole.length; at++) {
+            byte[] flipped = whole.clone();
+            flipped[at] ^= 0x40;
+            for (byte[] bytes : List.of(flipped, Arrays.copyOf(whole, at), older)) {
+                Files.write(file, bytes);
+                assertThat(new UsageFiles(data).read()).contains(latest);
+            }
+        }
+    }
+}

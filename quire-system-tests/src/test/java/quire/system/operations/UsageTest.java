@@ -1,0 +1,74 @@
+package quire.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.system.Directories;
+import quire.system.NodeProcess;
+import quire.system.TestCluster;
+
+/** What a tenant is billed for can't be worked out again. */
+class UsageTest {
+    @RegisterExtension
+    final TestCluster cluster = TestCluster.ofNodes(3).set("journals", 1);
+
+    @BeforeEach
+    void createTenant() {
+        cluster.quire("tenant", "create", "shop").checked();
+        cluster.createTopic("shop.orders", 1);
+    }
+
+    @Test
+    void itOutlastsACleanStopAndWhatWasReportedOutlastsACrash() throws IOException {
+        write(100_000);
+        for (NodeProcess node : cluster.nodes()) {
+            node.terminate();
+            node.start();
+            cluster.awaitReady();
+        }
+        write(100_000);
+        long billed = billedBytes();
+        assertThat(billed).isGreaterThan(200_000);
+
+        cluster.killAll();
+        cluster.startStopped();
+        cluster.awaitReady();
+
+        assertThat(billedBytes()).isEqualTo(billed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each node keeps the only copy of its totals", withExceptions = AssertionError.class)
+    void itOutlastsALostDisk() throws IOException {
+        write(100_000);
+        long billed = billedBytes();
+        NodeProcess counter = cluster.nodes().stream()
+                .filter(node -> node.get("/api/usage?tenant=shop").body().matches("(?s).*\"bytesIn\":[1-9].*"))
+                .findFirst()
+                .orElseThrow();
+
+        counter.kill();
+        Directories.delete(counter.data());
+        counter.start();
+        cluster.awaitReady();
+
+        assertThat(billedBytes()).isEqualTo(billed);
+    }
+
+    private void write(int bytes) {
+        cluster.quireWithInput("x".repeat(bytes), "produce", "shop.orders").checked();
+    }
+
+    /** Traffic is all there even while a size is missing, as one is at a handover. */
+    private long billedBytes() throws IOException {
+        return new ObjectMapper()
+                .readTree(cluster.quire("tenant", "usage", "shop", "--json").out())
+                .at("/0/bytesIn")
+                .asLong();
+    }
+}
