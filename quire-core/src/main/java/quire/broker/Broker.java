@@ -56,6 +56,17 @@ public interface Broker {
 
     long ANY_OFFSET = -1;
 
+    /**
+     * Like {@link #append}, for a client's batch.
+     *
+     * @param wentBackInEpoch as the {@link Resends} of its connection has it
+     */
+    default void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
+        append(topic, partition, batch, ANY_OFFSET, done);
+    }
+
+    int NO_EPOCH = -1;
+
     /** Gives one result for each command, once {@link #cluster} shows their effect. Never fails. */
     CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis);
 

@@ -3,9 +3,11 @@ package quire.broker;
 /** How a request to a journal ended. */
 public enum Outcome {
     OK,
+    /** The batch repeats one that is committed, but whose offset can no longer be found. */
+    ALREADY_STORED,
     /** This node doesn't lead the journal, or has stopped leading it. A batch may have been appended all the same. */
     NOT_LEADER,
-    /** The journal can't commit just now. Nothing was appended. */
+    /** The journal can't commit just now, or the batch is early. Nothing was appended. */
     UNAVAILABLE,
     /** Appended, but not committed in time. It may still commit. */
     TIMED_OUT,
@@ -20,5 +22,9 @@ public enum Outcome {
     OUT_OF_ORDER_SEQUENCE,
     STALE_PRODUCER_EPOCH,
     /** The partition doesn't end at the expected offset. Nothing was appended. */
-    UNEXPECTED_OFFSET
+    UNEXPECTED_OFFSET;
+
+    public boolean isStored() {
+        return this == OK || this == ALREADY_STORED;
+    }
 }

@@ -8,39 +8,57 @@ import java.util.List;
  * @param route the successor's
  * @param history ends with the sealed piece. One journal's times mean nothing in another, so these count from now.
  * @param highestForgottenProducer producers up to this id may have written to the partition without being listed
+ * @param forgotten where those of them last wrote that may yet retry. Their times count from now, too.
  */
-public record Handoff(Route route, List<SealedPiece> history, long highestForgottenProducer, List<Producer> producers) {
+public record Handoff(
+        Route route,
+        List<SealedPiece> history,
+        long highestForgottenProducer,
+        List<Producer> producers,
+        List<ForgottenStretch> forgotten) {
 
-    /** @param batches its latest, two numbers each, as in the journal's table of producers */
-    public record Producer(long id, int epoch, List<Long> batches) {
+    /**
+     * @param batches its latest, two numbers each, as in the journal's table of producers
+     * @param run how many records it has written without a gap
+     */
+    public record Producer(long id, int epoch, List<Long> batches, int run, long silentMillis) {
         void write(ByteWriter out) {
-            out.int64(id).int32(epoch).list(batches, (item, o) -> o.int64(item));
+            out.int64(id)
+                    .int32(epoch)
+                    .list(batches, (item, o) -> o.int64(item))
+                    .int32(run)
+                    .int64(silentMillis);
         }
 
         static Producer read(ByteReader in) {
-            return new Producer(in.int64(), in.int32(), in.list(ByteReader::int64));
+            return new Producer(in.int64(), in.int32(), in.list(ByteReader::int64), in.int32(), in.int64());
         }
     }
 
     /** The same for a later successor. */
     public Handoff to(Route later) {
-        return new Handoff(later, history, highestForgottenProducer, producers);
+        return new Handoff(later, history, highestForgottenProducer, producers, forgotten);
     }
 
     /** Roughly the encoded size. */
     public int sizeBytes() {
-        return 64 + 64 * history.size() + 100 * producers.size();
+        return 64 + 64 * (history.size() + forgotten.size()) + 112 * producers.size();
     }
 
     public void write(ByteWriter out) {
         out.struct(route, Route::write)
                 .structs(history, SealedPiece::write)
                 .int64(highestForgottenProducer)
-                .structs(producers, Producer::write);
+                .structs(producers, Producer::write)
+                .structs(forgotten, ForgottenStretch::write);
     }
 
     public static Handoff read(ByteReader in) {
         return new Handoff(
-                in.struct(Route::read), in.structs(SealedPiece::read), in.int64(), in.structs(Producer::read));
+                in.struct(Route::read),
+                in.structs(SealedPiece::read),
+                in.int64(),
+                in.structs(Producer::read),
+                in.structs(ForgottenStretch::read));
     }
 }

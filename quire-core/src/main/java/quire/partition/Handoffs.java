@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import quire.model.Entry;
+import quire.model.ForgottenStretch;
 import quire.model.Handoff;
 import quire.model.Payload.ProducerCutoff;
 import quire.model.Route;
@@ -12,7 +13,7 @@ import quire.model.SealedPiece;
 
 /** Works out what sealed pieces pass to their successors, and has the successors take on the producers. */
 public final class Handoffs {
-    /** Keeps a handoff smaller than the largest batch. Only the producers that wrote last can still be retrying. */
+    /** Keeps a handoff smaller than the largest batch. Those that wrote earlier can be found in the log. */
     static final int MAX_PRODUCERS = 8192;
 
     private Handoffs() {}
@@ -35,28 +36,26 @@ public final class Handoffs {
             return List.of();
         }
         Map<Long, List<Handoff.Producer>> producers = state.producers()
-                .producersOf(LongOpenHashSet.toSet(sealed.stream().mapToLong(each -> each.piece.id())));
+                .producersOf(LongOpenHashSet.toSet(sealed.stream().mapToLong(each -> each.piece.id())), nowMillis);
         return sealed.stream()
                 .map(each ->
                         handoff(each.route, each.piece, producers.getOrDefault(each.piece.id(), List.of()), nowMillis))
                 .toList();
     }
 
-    /** Takes on the handoffs' producers as if they had written in this entry. Rows of long-dropped pieces with their ids go. */
+    /** Takes on the handoffs' producers, at this entry's position but with their own ages. Rows of long-dropped pieces with their ids go. */
     static void adoptProducers(List<Handoff> handoffs, Entry entry, ProducerTable table) {
         table.expire(
                 handoffs.stream()
                         .map(handoff -> new ProducerCutoff(handoff.route().pieceId(), entry.position()))
                         .toList(),
-                _ -> {});
+                (_, _) -> {});
         for (Handoff handoff : handoffs) {
             int rank = 0;
             for (Handoff.Producer producer : handoff.producers()) {
-                long[] batches =
-                        producer.batches().stream().mapToLong(Long::longValue).toArray();
                 table.put(
                         new ProducerKey(handoff.route().pieceId(), producer.id()),
-                        new ProducerHistory((short) producer.epoch(), entry.position(), entry.timeMillis(), batches),
+                        ProducerHistory.handedOff(producer, entry.position(), entry.timeMillis()),
                         ++rank);
             }
         }
@@ -72,7 +71,17 @@ public final class Handoffs {
                 .limit(leftBehind)
                 .mapToLong(Handoff.Producer::id)
                 .reduce(sealed.highestForgottenProducer(), Math::max);
+        List<ForgottenStretch> forgotten = sealed.forgottenStretches().stream()
+                .map(stretch -> stretch.withClockAhead(-nowMillis))
+                .toList();
+        for (Handoff.Producer producer : producers.subList(0, leftBehind)) {
+            forgotten = ForgottenStretches.with(forgotten, producer.id(), ProducerHistory.handedOff(producer, 0, 0), 0);
+        }
         return new Handoff(
-                route, history, highestForgotten, List.copyOf(producers.subList(leftBehind, producers.size())));
+                route,
+                history,
+                highestForgotten,
+                List.copyOf(producers.subList(leftBehind, producers.size())),
+                forgotten);
     }
 }

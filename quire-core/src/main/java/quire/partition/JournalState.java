@@ -140,7 +140,8 @@ public final class JournalState {
                 ids.forEach(this::remove);
                 changedPartitions.addAll(ids);
             }
-            case Payload.ExpireProducers(var cutoffs) -> producers.expire(cutoffs, this::noteForgotten);
+            case Payload.ExpireProducers(var cutoffs) ->
+                producers.expire(cutoffs, (key, history) -> noteForgotten(key, history, entry.timeMillis()));
             case Payload.OpenPartitions(var ids) -> {
                 ids.forEach(id -> open(id, entry));
                 changedPartitions.addAll(ids);
@@ -237,10 +238,10 @@ public final class JournalState {
         }
     }
 
-    private void noteForgotten(ProducerKey key) {
+    private void noteForgotten(ProducerKey key, ProducerHistory history, long nowMillis) {
         Partition partition = partitions.get(key.partitionId());
         if (partition != null) {
-            partition.forgot(key.producerId());
+            partition.forgot(key.producerId(), history, nowMillis);
             changedPartitions.add(key.partitionId());
         }
     }

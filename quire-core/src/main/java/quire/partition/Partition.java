@@ -2,6 +2,7 @@ package quire.partition;
 
 import java.util.List;
 import quire.model.Batches;
+import quire.model.ForgottenStretch;
 import quire.model.Handoff;
 import quire.model.Payload;
 import quire.model.Piece;
@@ -28,6 +29,7 @@ public final class Partition {
     private long bytesEver;
     private long oldestMillis;
     private long highestForgottenProducer = -1;
+    private List<ForgottenStretch> forgottenStretches = List.of();
     private boolean worthTrimming = true;
 
     /** Its place in the {@link DueQueue}, or -1. */
@@ -58,6 +60,9 @@ public final class Partition {
         partition.lastEpoch = previous.lastEpoch();
         partition.oldestMillis = nowMillis;
         partition.highestForgottenProducer = handoff.highestForgottenProducer();
+        partition.forgottenStretches = handoff.forgotten().stream()
+                .map(stretch -> stretch.withClockAhead(nowMillis))
+                .toList();
         return partition;
     }
 
@@ -201,7 +206,22 @@ public final class Partition {
         return highestForgottenProducer;
     }
 
-    void forgot(long producerId) {
+    List<ForgottenStretch> forgottenStretches() {
+        return forgottenStretches;
+    }
+
+    void setForgottenStretches(List<ForgottenStretch> stretches) {
+        forgottenStretches = stretches;
+    }
+
+    List<ForgottenStretch> stretchesThatMayHold(long producerId) {
+        return forgottenStretches.stream()
+                .filter(stretch -> stretch.mayHold(producerId) && stretch.endOffset() > firstRetainedOffset())
+                .toList();
+    }
+
+    void forgot(long producerId, ProducerHistory history, long nowMillis) {
+        forgottenStretches = ForgottenStretches.with(forgottenStretches, producerId, history, nowMillis);
         highestForgottenProducer = Math.max(highestForgottenProducer, producerId);
     }
 
@@ -218,7 +238,7 @@ public final class Partition {
         words[at + 9] = bornMillis;
     }
 
-    /** Takes on what {@link #write} wrote, which leaves out its piece, and returns how many more bytes it retains than before. */
+    /** Takes on what {@link #write} wrote, which leaves out its piece and stretches, and returns how many more bytes it retains than before. */
     long read(long[] words, int at) {
         long retainedBefore = bytesEver - bytesBeforeStart;
         startOffset = words[at + 1];
@@ -232,6 +252,7 @@ public final class Partition {
         maxTimestamp = words[at + 8];
         bornMillis = words[at + 9];
         piece = Piece.FIRST;
+        forgottenStretches = List.of();
         return bytesEver - bytesBeforeStart - retainedBefore;
     }
 }

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
+import quire.model.ForgottenStretch;
 import quire.model.MalformedException;
 import quire.model.PartitionMap;
 import quire.model.Piece;
 
 /**
  * Encodes the partitions of a {@link JournalState}: the ids of those that were deleted, a row of numbers for each of the
- * others, and then the piece of each that has moved or is sealed.
+ * others, the piece of each that has moved or is sealed, and the stretches of each that has had to forget producers.
  */
 final class PartitionCodec {
     private static final int PARTITIONS_READ_AT_ONCE = 128;
@@ -45,9 +46,16 @@ final class PartitionCodec {
         List<Partition> withPieces = present.stream()
                 .filter(partition -> !partition.piece().equals(Piece.FIRST))
                 .toList();
+        List<Partition> withStretches = present.stream()
+                .filter(partition -> !partition.forgottenStretches().isEmpty())
+                .toList();
         out.list(deleted, (id, o) -> o.int64(id))
                 .words(LongBuffer.wrap(words))
-                .list(withPieces, (partition, o) -> o.int64(partition.id()).struct(partition.piece(), Piece::write));
+                .list(withPieces, (partition, o) -> o.int64(partition.id()).struct(partition.piece(), Piece::write))
+                .list(
+                        withStretches,
+                        (partition, o) -> o.int64(partition.id())
+                                .structs(partition.forgottenStretches(), ForgottenStretch::write));
     }
 
     /** Applies what was written, and returns how much that adds to the partitions' retained bytes. */
@@ -66,6 +74,12 @@ final class PartitionCodec {
                 throw new MalformedException("a piece has no partition");
             }
             partition.setPiece(in.struct(Piece::read));
+        }
+        for (int count = in.count(); count > 0; count--) {
+            if (!(partitions.get(in.int64()) instanceof Partition partition)) {
+                throw new MalformedException("a forgotten stretch has no partition");
+            }
+            partition.setForgottenStretches(in.structs(ForgottenStretch::read));
         }
         return addedBytes;
     }

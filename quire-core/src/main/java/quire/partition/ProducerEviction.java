@@ -1,52 +1,60 @@
 package quire.partition;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import quire.model.Payload.ProducerCutoff;
 
 /**
- * Chooses the producers that a journal forgets. A forgotten producer's retry is a duplicate, so no tenant may push out
- * another's. When the table is full, each of these steps gives only what the ones before it could not:
+ * Chooses the producers that a journal forgets. A forgotten producer's retry takes a search of the log, so no tenant may
+ * push out another's that could still be retrying. When the table is full, each of these steps gives only what the ones before it could not:
  *
  * <ol>
  *   <li>producers of deleted topics, and of pieces that their partitions have left behind;
- *   <li>what any tenant holds beyond a quarter of the table;
  *   <li>producers that have been silent for longer than clients go on retrying;
  *   <li>the oldest of the tenants that hold most, down to a common level.
  * </ol>
  */
 public final class ProducerEviction {
     /** Three times the longest default delivery timeout among stock clients, which is librdkafka's. */
-    private static final long RETRY_MILLIS = Duration.ofMinutes(15).toMillis();
+    static final long RETRY_MILLIS = Duration.ofMinutes(15).toMillis();
+
+    /** After this much silence a producer is forgotten, however much room there is. */
+    public static final long LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
+
+    private record Row(ProducerCutoff cutoff, long timeMillis, Share share) {}
 
     /** One tenant's rows. Those that go are always its oldest. */
     private static final class Share {
         int kept;
         int evicted;
-        /** How many of them a walk through the table has met so far. */
+        /** How many of them a walk through the rows has met so far. */
         int passed;
     }
 
-    private final ProducerTable table;
+    /** Longest silent first. The table has those from a handoff where they arrived. */
+    private final List<Row> rows = new ArrayList<>();
+
     private final Map<Long, Share> byPartition = new HashMap<>();
     private final Map<String, Share> byTenant = new HashMap<>();
     private final Share deleted = new Share();
     private int excess;
 
     private ProducerEviction(ProducerTable table, LongFunction<@Nullable String> tenantOf, int excess) {
-        this.table = table;
         this.excess = excess;
-        table.visitOldestFirst((row, _) -> {
-            byPartition.computeIfAbsent(row.partitionId(), id -> shareOf(tenantOf.apply(id))).kept++;
-            return true;
+        table.visitOldestFirst((row, timeMillis) -> {
+            Share share = byPartition.computeIfAbsent(row.partitionId(), id -> shareOf(tenantOf.apply(id)));
+            share.kept++;
+            return rows.add(new Row(row, timeMillis, share));
         });
+        rows.sort(Comparator.comparingLong(Row::timeMillis));
     }
 
     /** The producers that were last heard from before this journal time. It looks at no others. */
@@ -70,9 +78,8 @@ public final class ProducerEviction {
             ProducerTable table, int limit, long nowMillis, LongFunction<@Nullable String> tenantOf) {
         var eviction = new ProducerEviction(table, tenantOf, table.size() - (limit - limit / 8));
         eviction.evict(eviction.deleted, eviction.deleted.kept);
-        eviction.levelDownTo(limit / 4);
         eviction.evictSilent(nowMillis - RETRY_MILLIS);
-        eviction.levelDownTo(0);
+        eviction.levelDown();
         return eviction.cutoffs();
     }
 
@@ -86,11 +93,11 @@ public final class ProducerEviction {
         excess -= count;
     }
 
-    /** Cuts every tenant to the highest level that removes the excess, but not below the floor. */
-    private void levelDownTo(int floor) {
+    /** Cuts every tenant to the highest level that removes the excess. */
+    private void levelDown() {
         Collection<Share> shares = byTenant.values();
-        int low = floor;
-        int high = table.size();
+        int low = 0;
+        int high = rows.size();
         while (low < high) {
             int level = (low + high + 1) >>> 1;
             if (shares.stream()
@@ -108,33 +115,20 @@ public final class ProducerEviction {
     }
 
     private void evictSilent(long beforeMillis) {
-        byPartition.values().forEach(share -> share.passed = 0);
-        table.visitOldestFirst((row, timeMillis) -> {
-            if (excess <= 0 || timeMillis >= beforeMillis) {
-                return false;
+        for (Row row : rows) {
+            if (excess > 0 && row.timeMillis() < beforeMillis && row.share() != deleted) {
+                evict(row.share(), 1);
             }
-            Share share = shareIn(row.partitionId());
-            if (share.passed++ >= share.evicted) {
-                evict(share, 1);
-            }
-            return true;
-        });
+        }
     }
 
     private List<ProducerCutoff> cutoffs() {
         Map<Long, ProducerCutoff> cutoffs = new LinkedHashMap<>();
-        byPartition.values().forEach(share -> share.passed = 0);
-        table.visitOldestFirst((row, _) -> {
-            Share share = shareIn(row.partitionId());
-            if (share.passed++ < share.evicted) {
-                cutoffs.put(row.partitionId(), row);
+        for (Row row : rows) {
+            if (row.share().passed++ < row.share().evicted) {
+                cutoffs.put(row.cutoff().partitionId(), row.cutoff());
             }
-            return true;
-        });
+        }
         return List.copyOf(cutoffs.values());
-    }
-
-    private Share shareIn(long partitionId) {
-        return Objects.requireNonNull(byPartition.get(partitionId));
     }
 }

@@ -1,18 +1,26 @@
 package quire.partition;
 
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
+import quire.model.ForgottenStretch;
+import quire.model.Handoff;
 
 /**
  * A producer's last five batches in one partition. Immutable.
  *
  * @param position of the entry with the latest batch
  * @param timeMillis that entry's journal time
+ * @param run how many records it has written without a gap in their sequence, up to {@link #LONGEST_RUN}
  * @param batches oldest first, two numbers each: base sequence and record count packed together, then base offset
  */
-record ProducerHistory(short epoch, long position, long timeMillis, long[] batches) {
+record ProducerHistory(short epoch, long position, long timeMillis, int run, long[] batches) {
     static final int BATCHES_KEPT = 5;
     static final long NOT_SEEN = -1;
+
+    /** Sequences wrap, so one that is further back than this is taken to be ahead. */
+    static final int LONGEST_RUN = Integer.MAX_VALUE / 2;
 
     static ProducerHistory after(@Nullable ProducerHistory before, byte[] batch, long position, long timeMillis) {
         short epoch = Batches.producerEpoch(batch);
@@ -22,7 +30,50 @@ record ProducerHistory(short epoch, long position, long timeMillis, long[] batch
         System.arraycopy(earlier, earlier.length - kept, batches, 0, kept);
         batches[kept] = sequences(batch);
         batches[kept + 1] = Batches.baseOffset(batch);
-        return new ProducerHistory(epoch, position, timeMillis, batches);
+        boolean follows =
+                before != null && before.epoch == epoch && before.nextSequence() == Batches.baseSequence(batch);
+        long run = (before != null && follows ? before.run : 0L) + Batches.recordCount(batch);
+        return new ProducerHistory(epoch, position, timeMillis, (int) Math.min(run, LONGEST_RUN), batches);
+    }
+
+    /** As much as is certain of a forgotten producer whose latest batch was found in one of these stretches. */
+    static ProducerHistory recalled(byte[] latest, List<ForgottenStretch> stretches) {
+        ProducerHistory alone = after(null, latest, 0, 0);
+        int run = stretches.stream()
+                .filter(each -> alone.latestOffset() >= each.startOffset() && alone.latestOffset() < each.endOffset())
+                .mapToInt(each -> Math.min(each.shortestRun(), alone.nextSequence()))
+                .min()
+                .orElse(0);
+        return new ProducerHistory(alone.epoch, 0, 0, Math.max(run, alone.run), alone.batches);
+    }
+
+    static ProducerHistory handedOff(Handoff.Producer producer, long position, long nowMillis) {
+        long[] batches = producer.batches().stream().mapToLong(Long::longValue).toArray();
+        return new ProducerHistory(
+                (short) producer.epoch(), position, nowMillis - producer.silentMillis(), producer.run(), batches);
+    }
+
+    Handoff.Producer toHandOff(long producerId, long nowMillis) {
+        return new Handoff.Producer(
+                producerId, epoch, Arrays.stream(batches).boxed().toList(), run, Math.max(0, nowMillis - timeMillis));
+    }
+
+    long latestOffset() {
+        return batches[batches.length - 1];
+    }
+
+    /** Whether the batch starts before the next sequence. */
+    boolean hasPassed(byte[] batch) {
+        return recordsSince(batch) > 0 && recordsSince(batch) <= LONGEST_RUN;
+    }
+
+    /** For a batch that it has passed: whether all the sequence numbers since its first are stored. */
+    boolean isInRun(byte[] batch) {
+        return recordsSince(batch) <= run;
+    }
+
+    private int recordsSince(byte[] batch) {
+        return (nextSequence() - Batches.baseSequence(batch)) & Integer.MAX_VALUE;
     }
 
     /** The base offset that an earlier copy of this batch was given, or {@link #NOT_SEEN}. */
@@ -41,9 +92,8 @@ record ProducerHistory(short epoch, long position, long timeMillis, long[] batch
      */
     long latestOffsetOfForgotten(byte[] batch) {
         int recordsBefore = ((int) (batches[0] >>> 32) - Batches.baseSequence(batch)) & Integer.MAX_VALUE;
-        boolean mayBeForgotten = batches.length == 2 * BATCHES_KEPT
-                && recordsBefore >= Batches.recordCount(batch)
-                && recordsBefore <= Math.min(batches[1], Integer.MAX_VALUE / 2);
+        boolean mayBeForgotten =
+                recordsBefore >= Batches.recordCount(batch) && recordsBefore <= Math.min(batches[1], LONGEST_RUN);
         return mayBeForgotten ? batches[1] - recordsBefore : NOT_SEEN;
     }
 

@@ -10,7 +10,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
@@ -31,9 +31,10 @@ import quire.model.Payload.ProducerCutoff;
  *    0 partition
  *    1 producer
  *    2 position  of the entry with its latest batch; -1 if the row is out of date
- *    3 time      that entry's journal time
+ *    3 time      that entry's journal time; from a handoff, as long before it as the producer had been silent
  *    4 shape     the producer's epoch in the high half, then 16 bits each for the row's rank and its length
- *    5 batches   as in {@link ProducerHistory}
+ *    5 run       as in {@link ProducerHistory}
+ *    6 batches   as in {@link ProducerHistory}
  * </pre>
  *
  * <p>The rows from a handoff all have one position. Their ranks, from 1, let the oldest go without the rest. Other rows have 0.
@@ -44,7 +45,8 @@ public final class ProducerTable {
     private static final int POSITION = 2;
     private static final int TIME = 3;
     private static final int SHAPE = 4;
-    private static final int BATCHES = 5;
+    private static final int RUN = 5;
+    private static final int BATCHES = 6;
     private static final int SHORTEST_ROW = BATCHES + 2;
     private static final int LONGEST_ROW = BATCHES + 2 * ProducerHistory.BATCHES_KEPT;
     private static final int LENGTH_MASK = 0xFFFF;
@@ -84,13 +86,16 @@ public final class ProducerTable {
     @Nullable
     ProducerHistory get(ProducerKey key) {
         int row = slots[slotOf(key.partitionId(), key.producerId())] - 1;
-        return row < 0 || !isCurrent(row)
-                ? null
-                : new ProducerHistory(
-                        (short) (words[row + SHAPE] >> 32),
-                        words[row + POSITION],
-                        words[row + TIME],
-                        Arrays.copyOfRange(words, row + BATCHES, row + lengthOf(row)));
+        return row < 0 || !isCurrent(row) ? null : historyAt(row);
+    }
+
+    private ProducerHistory historyAt(int row) {
+        return new ProducerHistory(
+                (short) (words[row + SHAPE] >> 32),
+                words[row + POSITION],
+                words[row + TIME],
+                (int) words[row + RUN],
+                Arrays.copyOfRange(words, row + BATCHES, row + lengthOf(row)));
     }
 
     void record(Entry entry, Payload.Batch batch) {
@@ -100,15 +105,12 @@ public final class ProducerTable {
     }
 
     /** By piece, least recently heard from first. It looks at every row. */
-    Map<Long, List<Handoff.Producer>> producersOf(LongSet pieceIds) {
+    Map<Long, List<Handoff.Producer>> producersOf(LongSet pieceIds, long nowMillis) {
         Map<Long, List<Handoff.Producer>> found = new HashMap<>();
         for (int row = first; row < end; row += lengthOf(row)) {
             if (isCurrent(row) && pieceIds.contains(words[row + PARTITION])) {
-                List<Long> batches = Arrays.stream(words, row + BATCHES, row + lengthOf(row))
-                        .boxed()
-                        .toList();
                 found.computeIfAbsent(words[row + PARTITION], _ -> new ArrayList<>())
-                        .add(new Handoff.Producer(words[row + PRODUCER], (int) (words[row + SHAPE] >> 32), batches));
+                        .add(historyAt(row).toHandOff(words[row + PRODUCER], nowMillis));
             }
         }
         return found;
@@ -122,12 +124,13 @@ public final class ProducerTable {
         words[end + POSITION] = history.position();
         words[end + TIME] = history.timeMillis();
         words[end + SHAPE] = (long) history.epoch() << 32 | (long) rank << 16 | length;
+        words[end + RUN] = history.run();
         System.arraycopy(history.batches(), 0, words, end + BATCHES, history.batches().length);
         adoptRow(length);
     }
 
     /** Looks at no row that is newer than all the cutoffs. */
-    void expire(List<ProducerCutoff> cutoffs, Consumer<ProducerKey> forgotten) {
+    void expire(List<ProducerCutoff> cutoffs, BiConsumer<ProducerKey, ProducerHistory> forgotten) {
         var byPartition = new Long2ObjectOpenHashMap<ProducerCutoff>();
         long latest = -1;
         for (ProducerCutoff cutoff : cutoffs) {
@@ -140,8 +143,8 @@ public final class ProducerTable {
                     && covers(cutoff, row)) {
                 var key = new ProducerKey(words[row + PARTITION], words[row + PRODUCER]);
                 newCutoffs.put(key.partitionId(), cutoffThrough(row));
+                forgotten.accept(key, historyAt(row));
                 retire(row);
-                forgotten.accept(key);
             }
         }
     }
@@ -272,7 +275,7 @@ public final class ProducerTable {
             adoptRow(checkedLength(newEnd));
         }
         firstChanged = end;
-        expire(in.structs(ProducerCutoff::read), _ -> {});
+        expire(in.structs(ProducerCutoff::read), (_, _) -> {});
         newCutoffs = new HashMap<>();
     }
 

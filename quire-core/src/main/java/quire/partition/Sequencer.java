@@ -2,10 +2,12 @@ package quire.partition;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.Entry;
+import quire.model.ForgottenStretch;
 import quire.model.Payload;
 import quire.model.Route;
 
@@ -20,25 +22,40 @@ public final class Sequencer {
 
     public record Repeat(long baseOffset) implements Verdict {}
 
-    /** Older than the batches that are remembered. Only the log can tell where its original is, at or before an offset. */
-    public record OldRepeat(long latestOffset) implements Verdict {}
+    /**
+     * Older than the batches that are remembered. Only the log can tell where its original is, at or before an offset.
+     *
+     * @param isCertain whether it lies in its producer's unbroken run, so that it was stored even if it can't be found
+     */
+    public record OldRepeat(long latestOffset, boolean isCertain) implements Verdict {}
+
+    /** It can be judged only once these have been searched for its producer's latest batch. */
+    public record MayBeForgotten(List<ForgottenStretch> stretches) implements Verdict {}
 
     public enum Refusal implements Verdict {
-        OUT_OF_ORDER,
-        /** It may be next, but an earlier batch was turned away just now. Worth retrying. */
-        OVERTAKING,
+        /** It is early or, if its producer has gone back to it, out of order. */
+        DOES_NOT_FOLLOW,
         STALE_EPOCH
     }
 
+    /** @param latestBatch its header, or null if the search found none */
+    public record Recalled(byte @Nullable [] latestBatch) {}
+
+    /**
+     * What else is known of a batch's producer.
+     *
+     * @param hasGoneBack whether this is its oldest unanswered batch
+     * @param recalled null unless the log has been searched since it last wrote
+     */
+    public record Sender(boolean hasGoneBack, @Nullable Recalled recalled) {}
+
     private final JournalState committed;
-    private final TurnedAway turnedAway;
     private final Long2LongOpenHashMap nextOffsets = new Long2LongOpenHashMap();
     private final Map<ProducerKey, ProducerHistory> producers = new HashMap<>();
 
     /** Every entry of the journal must have been applied to the state by the time of the first {@link #judge}. */
-    public Sequencer(JournalState committed, TurnedAway turnedAway) {
+    public Sequencer(JournalState committed) {
         this.committed = committed;
-        this.turnedAway = turnedAway;
     }
 
     public boolean isOpen(Route route) {
@@ -46,39 +63,50 @@ public final class Sequencer {
     }
 
     /** @param firstNewProducerId see {@link Topic#firstNewProducerId} */
-    public Verdict judge(long partitionId, byte[] batch, long firstNewProducerId) {
+    public Verdict judge(long partitionId, byte[] batch, long firstNewProducerId, Sender sender) {
         Fresh fresh = new Fresh(Math.max(nextOffsets.get(partitionId), committed.nextOffset(partitionId)));
         long producerId = Batches.producerId(batch);
         if (producerId < 0) {
             return fresh;
         }
-        ProducerKey key = new ProducerKey(partitionId, producerId);
-        ProducerHistory history = historyOf(key);
-        int sequence = Batches.baseSequence(batch);
-        if (history == null) {
-            Partition partition = committed.partition(partitionId);
-            boolean mayBeForgotten = partition != null && partition.mayHaveForgotten(producerId);
-            if (sequence != 0 && producerId >= firstNewProducerId && !mayBeForgotten) {
-                return Refusal.OUT_OF_ORDER;
-            }
-            boolean mayOvertake = turnedAway.wouldOvertake(key, sequence)
-                    || (sequence != 0 && turnedAway.hasJustArrived(partitionId));
-            return mayOvertake ? Refusal.OVERTAKING : fresh;
+        if (historyOf(new ProducerKey(partitionId, producerId)) instanceof ProducerHistory history) {
+            Verdict old = judgeIfOld(batch, history);
+            int next = Batches.producerEpoch(batch) == history.epoch() ? history.nextSequence() : 0;
+            return old != null ? old : Batches.baseSequence(batch) == next ? fresh : Refusal.DOES_NOT_FOLLOW;
         }
+        Partition partition = committed.partition(partitionId);
+        List<ForgottenStretch> stretches = partition == null ? List.of() : partition.stretchesThatMayHold(producerId);
+        if (sender.recalled() instanceof Recalled(byte[] latest)) {
+            if (latest != null
+                    && judgeIfOld(batch, ProducerHistory.recalled(latest, stretches)) instanceof Verdict old) {
+                return old;
+            }
+        } else if (!stretches.isEmpty()) {
+            return new MayBeForgotten(stretches);
+        }
+        boolean mayStartAnywhere =
+                producerId < firstNewProducerId || (partition != null && partition.mayHaveForgotten(producerId));
+        // Once a batch is in, those before it never will be, and librdkafka reports them as delivered.
+        boolean isOldest = Batches.baseSequence(batch) == 0 || (mayStartAnywhere && sender.hasGoneBack());
+        return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
+    }
+
+    /** Null if the batch comes after the producer's latest. */
+    private static @Nullable Verdict judgeIfOld(byte[] batch, ProducerHistory history) {
         if (Batches.producerEpoch(batch) != history.epoch()) {
-            return Batches.producerEpoch(batch) < history.epoch()
-                    ? Refusal.STALE_EPOCH
-                    : sequence == 0 ? fresh : Refusal.OUT_OF_ORDER;
+            return Batches.producerEpoch(batch) < history.epoch() ? Refusal.STALE_EPOCH : null;
         }
         long original = history.offsetOfOriginal(batch);
         if (original != ProducerHistory.NOT_SEEN) {
             return new Repeat(original);
         }
-        if (sequence == history.nextSequence()) {
-            return fresh;
+        if (!history.hasPassed(batch)) {
+            return null;
         }
         long latestOffset = history.latestOffsetOfForgotten(batch);
-        return latestOffset == ProducerHistory.NOT_SEEN ? Refusal.OUT_OF_ORDER : new OldRepeat(latestOffset);
+        return latestOffset == ProducerHistory.NOT_SEEN
+                ? Refusal.DOES_NOT_FOLLOW
+                : new OldRepeat(latestOffset, history.isInRun(batch));
     }
 
     public void appended(Entry entry, Payload.Batch batch) {
@@ -88,10 +116,6 @@ public final class Sequencer {
             producers.put(
                     key, ProducerHistory.after(historyOf(key), batch.bytes(), entry.position(), entry.timeMillis()));
         }
-    }
-
-    public void continued(long pieceId) {
-        turnedAway.noteArrival(pieceId);
     }
 
     /** Lets go of what the committed state now knows. */

@@ -48,6 +48,18 @@ class HandoffsTest {
     }
 
     @Test
+    void soDoProducers() {
+        write(1);
+
+        apply(target, 900_000, new Payload.ContinuePieces(List.of(sealAndHandOff(40_000))));
+
+        assertThat(target.producers().get(new ProducerKey(MOVED.pieceId(), 1)))
+                .isNotNull()
+                .extracting("timeMillis", "run")
+                .containsExactly(860_000L, 1);
+    }
+
+    @Test
     void checkpointsKeepSealsAndHistoryAndProducers() {
         JournalState restored = JournalState.decode(target.encode());
         write(1);
@@ -71,7 +83,10 @@ class HandoffsTest {
         apply(target, 0, new Payload.ContinuePieces(List.of(sealAndHandOff(0))));
 
         assertThat(target.producers().size()).isEqualTo(Handoffs.MAX_PRODUCERS);
-        assertThat(judge(target, 0, 1)).isEqualTo(new Sequencer.Fresh(Handoffs.MAX_PRODUCERS + 1));
+        assertThat(judge(target, 0, 0)).isInstanceOf(Sequencer.MayBeForgotten.class);
+        var goneBack = new Sequencer.Sender(true, new Sequencer.Recalled(batch(0, 0)));
+        assertThat(new Sequencer(target).judge(MOVED.pieceId(), batch(0, 1), 0, goneBack))
+                .isEqualTo(new Sequencer.Fresh(Handoffs.MAX_PRODUCERS + 1));
         assertThat(judge(target, 1, 0)).isEqualTo(new Sequencer.Repeat(1));
     }
 
@@ -80,7 +95,8 @@ class HandoffsTest {
     }
 
     private static Sequencer.Verdict judge(JournalState state, long producer, int sequence) {
-        return new Sequencer(state, new TurnedAway(() -> 0)).judge(MOVED.pieceId(), batch(producer, sequence), 0);
+        return new Sequencer(state)
+                .judge(MOVED.pieceId(), batch(producer, sequence), 0, new Sequencer.Sender(false, null));
     }
 
     private Handoff sealAndHandOff(long nowMillis) {

@@ -3,7 +3,6 @@ package quire.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import quire.model.Batches;
@@ -17,10 +16,9 @@ class SequencerTest {
     private static final long ORDERS = 7;
 
     private JournalState state = new JournalState();
-    private long nowNanos;
+    private boolean hasGoneBack = true;
     private long firstNewProducerId;
-    private final TurnedAway turnedAway = new TurnedAway(() -> nowNanos);
-    private Sequencer leader = new Sequencer(state, turnedAway);
+    private Sequencer leader = new Sequencer(state);
     private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>();
 
     @Test
@@ -37,7 +35,7 @@ class SequencerTest {
         long neighbours = 8;
         send(1, 0, 0, 3);
         byte[] forged = batch(1, 99, 0, 50);
-        assertThat(leader.judge(neighbours, forged, 0)).isEqualTo(new Fresh(0));
+        assertThat(leader.judge(neighbours, forged, 0, sender())).isEqualTo(new Fresh(0));
         var batch = new Payload.Batch(neighbours, forged);
         uncommitted.add(new Entry(1, 1, 0, batch));
         leader.appended(uncommitted.getLast(), batch);
@@ -55,20 +53,20 @@ class SequencerTest {
         failOver();
 
         assertThat(send(1, 0, 0, 3)).isEqualTo(new Repeat(0));
-        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
         assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
     }
 
     @Test
     void aNewProducersSecondBatchCannotOvertakeItsFirst() {
-        assertThat(send(1, 0, 3, 2)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 0, 3, 2)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
         assertThat(send(1, 0, 0, 3)).isEqualTo(new Fresh(0));
     }
 
     @Test
     void aNewEpochStartsAtZeroAndFencesTheOldOne() {
         send(1, 0, 0, 3);
-        assertThat(send(1, 1, 3, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(1, 1, 3, 1)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
         assertThat(send(1, 1, 0, 3)).isEqualTo(new Fresh(3));
         assertThat(send(1, 0, 3, 1)).isEqualTo(Refusal.STALE_EPOCH);
     }
@@ -90,11 +88,12 @@ class SequencerTest {
         expireAllProducers();
 
         for (JournalState held : new JournalState[] {state, JournalState.decode(state.encode())}) {
-            Sequencer next = new Sequencer(held, turnedAway);
+            Sequencer next = new Sequencer(held);
             for (long producer : new long[] {2, 5, 9}) {
-                assertThat(next.judge(ORDERS, batch(producer, 0, 1, 1), 0)).isEqualTo(new Fresh(3));
+                assertThat(next.judge(ORDERS, batch(producer, 0, 1, 1), 0, sender()))
+                        .isEqualTo(new Fresh(3));
             }
-            assertThat(next.judge(ORDERS, batch(10, 0, 1, 1), 0)).isEqualTo(Refusal.OUT_OF_ORDER);
+            assertThat(next.judge(ORDERS, batch(10, 0, 1, 1), 0, sender())).isEqualTo(Refusal.DOES_NOT_FOLLOW);
         }
     }
 
@@ -103,35 +102,24 @@ class SequencerTest {
         send(1, 0, 0, 3);
         expireAllProducers();
 
-        turnedAway.note("acme", ORDERS, batch(1, 0, 3, 2));
-
-        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OVERTAKING);
+        hasGoneBack = false;
+        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
+        hasGoneBack = true;
         assertThat(send(1, 0, 3, 2)).isEqualTo(new Fresh(3));
     }
 
     @Test
-    void anotherTenantsRefusalsDoNotLetAProducerOvertakeItsOwn() {
-        send(1, 0, 0, 3);
-        expireAllProducers();
-
-        turnedAway.note("acme", ORDERS, batch(1, 0, 3, 2));
-        for (long producer = 2; producer < 10_000; producer++) {
-            turnedAway.note("mallory", ORDERS + 1, batch(producer, 0, 0, 1));
+    void onlyAnOldBatchInItsProducersUnbrokenRunIsCertainlyStored() {
+        send(2, 0, 0, 100);
+        firstNewProducerId = 2;
+        for (int sequence = 40; sequence < 47; sequence++) {
+            send(1, 0, sequence, 1);
         }
+        commit();
+        failOver();
 
-        assertThat(send(1, 0, 5, 1)).isEqualTo(Refusal.OVERTAKING);
-    }
-
-    @Test
-    void aRefusalThatWasMadeGoodLongAgoIsNotHeldAgainstAForgottenProducer() {
-        send(1, 0, 0, 3);
-        turnedAway.note("acme", ORDERS, batch(1, 0, 3, 2));
-        send(1, 0, 3, 2);
-
-        nowNanos += Duration.ofMinutes(1).toNanos();
-        expireAllProducers();
-
-        assertThat(send(1, 0, 5, 1)).isEqualTo(new Fresh(5));
+        assertThat(send(1, 0, 40, 1)).isEqualTo(new Sequencer.OldRepeat(100, true));
+        assertThat(send(1, 0, 39, 1)).isEqualTo(new Sequencer.OldRepeat(99, false));
     }
 
     @Test
@@ -139,14 +127,14 @@ class SequencerTest {
         send(2, 0, 0, 3);
         expireAllProducers();
 
-        assertThat(leader.judge(ORDERS + 1, batch(1, 0, 3, 2), 0)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(leader.judge(ORDERS + 1, batch(1, 0, 3, 2), 0, sender())).isEqualTo(Refusal.DOES_NOT_FOLLOW);
     }
 
     @Test
     void onlyProducersOlderThanARebornTopicMayStartAnywhere() {
         firstNewProducerId = 2;
 
-        assertThat(send(2, 0, 40, 1)).isEqualTo(Refusal.OUT_OF_ORDER);
+        assertThat(send(2, 0, 40, 1)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
         assertThat(send(1, 0, 40, 1)).isEqualTo(new Fresh(0));
     }
 
@@ -166,19 +154,23 @@ class SequencerTest {
     }
 
     @Test
-    void aProducerMayStartAnywhereOnlyOnceAPieceHasBeenHereForASecond() {
+    void aProducerMayStartAnywhereOnlyOnceItHasGoneBack() {
         firstNewProducerId = 100;
-        leader.continued(ORDERS);
-        assertThat(send(7, 0, 40, 1)).isEqualTo(Sequencer.Refusal.OVERTAKING);
+        hasGoneBack = false;
+        assertThat(send(7, 0, 40, 1)).isEqualTo(Refusal.DOES_NOT_FOLLOW);
 
-        nowNanos += 1_000_000_000L;
+        hasGoneBack = true;
 
         assertThat(send(7, 0, 40, 1)).isEqualTo(new Fresh(0));
     }
 
+    private Sequencer.Sender sender() {
+        return new Sequencer.Sender(hasGoneBack, null);
+    }
+
     private Sequencer.Verdict send(long producer, int epoch, int sequence, int count) {
         byte[] bytes = batch(producer, epoch, sequence, count);
-        Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, firstNewProducerId);
+        Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, firstNewProducerId, sender());
         if (verdict instanceof Fresh(long offset)) {
             Batches.stamp(bytes, offset, 1);
             var batch = new Payload.Batch(ORDERS, bytes);
@@ -200,7 +192,7 @@ class SequencerTest {
         state.apply(new Entry(
                 state.position(),
                 1,
-                0,
+                ProducerEviction.LIFETIME_MILLIS,
                 new Payload.ExpireProducers(ProducerEviction.ofSilent(state.producers(), Long.MAX_VALUE))));
         assertThat(state.producers().size()).isZero();
     }
@@ -208,7 +200,7 @@ class SequencerTest {
     private void failOver() {
         uncommitted.clear();
         state = JournalState.decode(state.encode());
-        leader = new Sequencer(state, new TurnedAway(() -> nowNanos));
+        leader = new Sequencer(state);
     }
 
     private static byte[] batch(long producer, int epoch, int sequence, int count) {

@@ -30,6 +30,7 @@ import quire.broker.ServingState;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
+import quire.model.Batches;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
@@ -289,6 +290,18 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
                 commit.run();
             }
         });
+    }
+
+    /** Like the engine, it takes a partition's first batch only at sequence 0, or once its producer has gone back. */
+    @Override
+    public void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
+        if (Batches.baseSequence(batch) > 0
+                && wentBackInEpoch == NO_EPOCH
+                && log(topic.partitionId(partition)).nextOffset == 0) {
+            engine.execute(() -> done.accept(AppendResult.early(1)));
+        } else {
+            append(topic, partition, batch, ANY_OFFSET, done);
+        }
     }
 
     private AppendResult commit(Topic topic, int partition, byte[] batch, long expectedOffset) {

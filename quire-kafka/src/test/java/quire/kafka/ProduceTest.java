@@ -187,6 +187,26 @@ class ProduceTest {
     }
 
     @Test
+    void aRetryThatTheFrontEndRefusesIsNotOvertakenByTheRetryBehindIt() {
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(write(client, ORDERS, 0, idempotent(2))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        node.broker.setLeader(0, JournalRow.NOBODY);
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        node.broker.setLeader(0, InMemoryBroker.NODE);
+
+        assertThat(write(client, ORDERS, 0, idempotent(2))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    @Test
+    void aRefusalOnAnotherConnectionIsNoSignThatAProducerHasGoneBack() {
+        try (var other = new RawClient(node.port)) {
+            assertThat(write(other, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        }
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    @Test
     void aWriteThatArrivesWhileTheEpochIsStartingWaitsForIt() {
         node.broker.setLeader(0, JournalRow.NOBODY);
         node.broker.holdAppends(true);

@@ -91,7 +91,7 @@ public final class Attempt {
     boolean wasRefusedForGood() {
         return result != null
                 && switch (result.outcome()) {
-                    case OK, NOT_LEADER, TIMED_OUT -> false;
+                    case OK, ALREADY_STORED, NOT_LEADER, TIMED_OUT -> false;
                     default -> true;
                 };
     }

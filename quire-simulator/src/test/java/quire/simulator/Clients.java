@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Random producers and consumers. All but the idempotent producers use any node that claims to lead. */
 final class Clients {
     private final SimulatedCluster cluster;
     private final World world;
-    private final Map<Long, IdempotentProducer> producers = new TreeMap<>();
+    private final Map<Long, List<IdempotentProducer>> producers = new TreeMap<>();
+    private final int producersPerPartition;
     private final long meanGap;
     private final int maxTextBytes;
     private boolean stopped;
@@ -19,6 +21,7 @@ final class Clients {
         this.world = cluster.world;
         this.meanGap = world.between(15 * World.MILLI, 300 * World.MILLI);
         this.maxTextBytes = (int) world.between(20, 3000);
+        this.producersPerPartition = world.random.nextInt(1, 5);
         act();
     }
 
@@ -26,21 +29,27 @@ final class Clients {
         stopped = true;
     }
 
-    /** Has each partition's producer try, and names a partition that has acknowledged nothing sent since a time. */
+    /** Has each partition's producers try, and names a partition that has acknowledged nothing sent since a time. */
     Optional<String> stalledSince(long time) {
         Optional<String> stalled = Optional.empty();
         for (SimulatedPartition partition : cluster.partitions()) {
-            IdempotentProducer producer = producerOf(partition);
-            if (!producer.hasSucceededSince(time)) {
-                producer.offer("probe", 1);
-                stalled = Optional.of(partition + " in journal " + partition.journal() + " takes no writes");
+            for (IdempotentProducer producer : producersOf(partition)) {
+                if (!producer.hasSucceededSince(time)) {
+                    producer.offer("probe", 1);
+                    stalled = Optional.of(partition + " in journal " + partition.journal() + " takes no writes");
+                }
             }
         }
         return stalled;
     }
 
-    private IdempotentProducer producerOf(SimulatedPartition partition) {
-        return producers.computeIfAbsent(partition.id(), id -> new IdempotentProducer(partition, id));
+    private List<IdempotentProducer> producersOf(SimulatedPartition partition) {
+        return producers.computeIfAbsent(
+                partition.id(),
+                _ -> IntStream.range(0, producersPerPartition)
+                        .mapToObj(id -> new IdempotentProducer(
+                                partition, id, world.oneOf(List.of(IdempotentProducer.Kind.values()))))
+                        .toList());
     }
 
     private void act() {
@@ -51,7 +60,8 @@ final class Clients {
         SimulatedPartition partition = world.oneOf(cluster.partitions());
         int dice = world.random.nextInt(100);
         if (dice < 35) {
-            repeat(() -> producerOf(partition).offer(text(), world.random.nextInt(1, 4)));
+            IdempotentProducer producer = world.oneOf(producersOf(partition));
+            repeat(() -> producer.offer(text(), world.random.nextInt(1, 4)));
             return;
         }
         List<SimulatedNode> claimants = partition.claimants();

@@ -2,45 +2,86 @@ package quire.simulator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
+import quire.broker.Resends;
 import quire.model.JournalRow;
 import quire.model.Route;
 
-/** Behaves like a stock client: up to five batches in flight, and after any failure all of them again, in order. */
+/**
+ * Behaves like a stock client, with up to five batches in flight on a connection. Both kinds send a new leader fresh batches
+ * while older ones still wait at the old one, and both send again only from the oldest that is unanswered.
+ */
 final class IdempotentProducer {
+    enum Kind {
+        /** Sends its oldest batch again at once, and the next only when that is answered. */
+        JAVA,
+        /**
+         * Waits for all its answers, and then sends all again together. It takes a batch's success for that of all before it.
+         */
+        LIBRDKAFKA
+    }
+
     private static final int MAX_IN_FLIGHT = 5;
     private static final long REQUEST_TIMEOUT = 3 * World.SECOND;
     private static final long BACKOFF = 100 * World.MILLI;
 
+    private static final class Connection {
+        final NodeProcess process;
+        final Resends<Long> resends;
+
+        Connection(NodeProcess process, World world) {
+            this.process = process;
+            this.resends = new Resends<>(() -> 1000 * world.now());
+        }
+    }
+
+    private static final class Batch {
+        final Attempt.Content content;
+        boolean wasSent;
+
+        @Nullable
+        Attempt inFlight;
+
+        @Nullable
+        Connection sentOn;
+
+        Batch(Attempt.Content content) {
+            this.content = content;
+        }
+    }
+
     private final SimulatedPartition partition;
     private final World world;
     private final long id;
-    private final ArrayDeque<Attempt.Content> unacknowledged = new ArrayDeque<>();
+    private final Kind kind;
+    private final List<Batch> unacknowledged = new ArrayList<>();
     private int nextSequence;
     private int leaderEpoch;
     private int leader = JournalRow.NOBODY;
-    private int connection;
-    private @Nullable NodeProcess connectedTo;
+    private @Nullable Connection connection;
+    private boolean isBackingOff;
     private long lastAcknowledgedSentAt = -1;
 
-    IdempotentProducer(SimulatedPartition partition, long id) {
+    IdempotentProducer(SimulatedPartition partition, long id, Kind kind) {
         this.partition = partition;
         this.world = partition.cluster.world;
         this.id = id;
-        reconnectSoon();
+        this.kind = kind;
+        backOff();
     }
 
-    /** Does nothing while five batches are outstanding. */
+    /** Does nothing while its batches pile up. */
     void offer(String text, int records) {
-        if (unacknowledged.size() < MAX_IN_FLIGHT) {
-            unacknowledged.add(new Attempt.Content(text, records, id, nextSequence));
+        if (unacknowledged.size() < 2 * MAX_IN_FLIGHT) {
+            unacknowledged.add(new Batch(new Attempt.Content(text, records, id, nextSequence)));
             nextSequence += records;
-            if (connectedTo != null) {
-                send(connectedTo, unacknowledged.getLast());
+            if (world.chance(0.2)) {
+                findLeader();
             }
+            sendWhatMayGo();
         }
     }
 
@@ -54,48 +95,96 @@ final class IdempotentProducer {
         return partition.isDeleted() || !partition.keepsPromises();
     }
 
-    private void send(NodeProcess process, Attempt.Content content) {
-        if (process.hasEnded()) {
-            reconnectSoon();
+    private void sendWhatMayGo() {
+        if (isBackingOff || isFinished() || unacknowledged.isEmpty()) {
             return;
         }
-        int sentOn = connection;
-        Attempt attempt = partition.send(process.node, content, answered -> {
-            if (sentOn == connection) {
-                onAnswer(answered);
+        if (!(connection instanceof Connection open) || open.process.hasEnded()) {
+            backOff();
+            return;
+        }
+        boolean isDrained = unacknowledged.stream().allMatch(batch -> batch.inFlight == null);
+        long room = MAX_IN_FLIGHT
+                - unacknowledged.stream().filter(batch -> batch.sentOn == open).count();
+        for (Batch batch : List.copyOf(unacknowledged)) {
+            if (batch.inFlight == null) {
+                boolean mayRetry = kind == Kind.JAVA ? batch == unacknowledged.getFirst() : isDrained;
+                if (room-- <= 0 || (batch.wasSent && !mayRetry)) {
+                    return;
+                }
+                send(open, batch);
+            }
+        }
+    }
+
+    private void send(Connection open, Batch batch) {
+        Attempt attempt = partition.send(open.process.node, open.resends, batch.content, answered -> {
+            if (batch.inFlight == answered) {
+                onAnswer(batch, answered);
             }
         });
+        batch.wasSent = true;
+        batch.inFlight = attempt;
+        batch.sentOn = open;
         world.after(REQUEST_TIMEOUT, () -> {
-            if (sentOn == connection && !attempt.isAnswered()) {
-                reconnectSoon();
+            if (batch.inFlight == attempt) {
+                close(open);
             }
         });
     }
 
-    private void onAnswer(Attempt attempt) {
-        boolean isOldest = attempt.content == unacknowledged.peekFirst();
-        if (attempt.wasAcknowledged() && isOldest) {
-            unacknowledged.removeFirst();
-            lastAcknowledgedSentAt = attempt.sentAt;
-            learnLeaderFrom(attempt.via.node);
-            return;
-        }
-        // A client can't recover from this without risking duplicates.
-        if (isOldest && requireNonNull(attempt.result).outcome() == Outcome.OUT_OF_ORDER_SEQUENCE && !isFinished()) {
-            throw world.violation("%s was next in its producer's sequence, yet refused as out of order", attempt);
-        }
-        reconnectSoon();
+    private void close(Connection closed) {
+        unacknowledged.stream().filter(batch -> batch.sentOn == closed).forEach(IdempotentProducer::endFlight);
+        connection = connection == closed ? null : connection;
+        backOff();
     }
 
-    private void reconnectSoon() {
-        connection++;
-        connectedTo = null;
-        if (!isFinished()) {
-            world.after(BACKOFF, this::reconnect);
+    private static void endFlight(Batch batch) {
+        batch.inFlight = null;
+        batch.sentOn = null;
+    }
+
+    private void onAnswer(Batch batch, Attempt attempt) {
+        endFlight(batch);
+        Outcome outcome = requireNonNull(attempt.result).outcome();
+        if (outcome.isStored()) {
+            if (kind == Kind.LIBRDKAFKA) {
+                acknowledgeAllBefore(batch, attempt);
+            }
+            unacknowledged.remove(batch);
+            lastAcknowledgedSentAt = Math.max(lastAcknowledgedSentAt, attempt.sentAt);
+            world.after(0, this::sendWhatMayGo);
+        } else if (outcome == Outcome.OUT_OF_ORDER_SEQUENCE && !isFinished()) {
+            // librdkafka then stops for good, or renumbers its batches in every partition and so duplicates them.
+            throw world.violation("%s of a stock producer was refused as out of order", attempt);
+        } else {
+            backOff();
         }
     }
 
-    private void reconnect() {
+    private void acknowledgeAllBefore(Batch batch, Attempt attempt) {
+        List<Batch> earlier = unacknowledged.subList(0, unacknowledged.indexOf(batch));
+        for (Batch each : earlier) {
+            if (!isFinished() && !partition.history.hasCommitted(each.content)) {
+                throw world.violation("%s stood for sequence %d, which isn't stored", attempt, each.content.sequence());
+            }
+            endFlight(each);
+        }
+        earlier.clear();
+    }
+
+    private void backOff() {
+        if (!isBackingOff) {
+            isBackingOff = true;
+            world.after(BACKOFF, () -> {
+                isBackingOff = false;
+                findLeader();
+                sendWhatMayGo();
+            });
+        }
+    }
+
+    private void findLeader() {
         // It asks around until some node gives it metadata, which a paused one can't.
         List<SimulatedNode> answering = partition.cluster.nodes().stream()
                 .filter(node -> node.process() instanceof NodeProcess process && process.isAwake())
@@ -107,11 +196,10 @@ final class IdempotentProducer {
                 ? null
                 : partition.cluster.node(leader).process();
         if (process == null || !process.broker.servingState().admitsClients()) {
-            reconnectSoon();
-            return;
+            connection = null;
+        } else if (connection == null || connection.process != process) {
+            connection = new Connection(process, world);
         }
-        connectedTo = process;
-        List.copyOf(unacknowledged).forEach(content -> send(process, content));
     }
 
     /** Any node's metadata may be stale, but a client never goes back to an earlier epoch. */

@@ -2,10 +2,12 @@ package quire.simulator;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import quire.broker.AppendResult;
 import quire.broker.EpochEnd;
@@ -23,6 +25,8 @@ final class PartitionHistory {
     private final SimulatedPartition partition;
     private final NavigableMap<Long, Batch> batches = new TreeMap<>();
     private final Map<Long, Integer> nextSequences = new HashMap<>();
+    private final Set<Attempt.Content> idempotent = new HashSet<>();
+    private final Map<Long, Long> latestOffsets = new HashMap<>();
     private long startOffset;
     private long nextOffset;
     private long bytesEver;
@@ -84,14 +88,28 @@ final class PartitionHistory {
 
     private void checkSequence(Attempt attempt) {
         Attempt.Content content = attempt.content;
-        if (content.producerId() >= 0 && !mayForgetProducers) {
-            int expected = nextSequences.getOrDefault(content.producerId(), 0);
-            if (content.sequence() != expected) {
-                throw world.violation(
-                        "%s was duplicated or reordered: sequence %d, not %d", attempt, content.sequence(), expected);
-            }
-            nextSequences.put(content.producerId(), expected + content.records());
+        long producer = content.producerId();
+        if (producer < 0) {
+            return;
         }
+        int expected = nextSequences.getOrDefault(producer, 0);
+        // The one known way to a duplicate: the journal has forgotten the producer, and all its messages are deleted.
+        boolean hasLeftNoTrace = mayForgetProducers && latestOffsets.getOrDefault(producer, 0L) < startOffset;
+        if (content.sequence() != expected && !(hasLeftNoTrace && hasCommitted(content))) {
+            throw world.violation(
+                    "%s was duplicated or reordered: sequence %d, not %d", attempt, content.sequence(), expected);
+        }
+        expectSequence(producer, content.sequence() + content.records());
+        latestOffsets.put(producer, nextOffset);
+        idempotent.add(content);
+    }
+
+    void expectSequence(long producerId, int sequence) {
+        nextSequences.put(producerId, sequence);
+    }
+
+    boolean hasCommitted(Attempt.Content content) {
+        return idempotent.contains(content);
     }
 
     void onProducersExpired() {
@@ -167,6 +185,9 @@ final class PartitionHistory {
     void checkAnswer(Attempt attempt, AppendResult result) {
         if (attempt.committed && attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed, yet answered with %s", attempt, result);
+        }
+        if (result.outcome() == Outcome.ALREADY_STORED && !hasCommitted(attempt.content)) {
+            throw world.violation("%s was called a duplicate, but isn't committed", attempt);
         }
         if (result.outcome() == Outcome.OK) {
             Batch batch = batches.get(result.baseOffset());

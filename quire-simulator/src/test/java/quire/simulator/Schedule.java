@@ -70,6 +70,9 @@ final class Schedule {
         } else if (dice.chance(0.3)) {
             blueprint.pool(1, 1);
         }
+        if (dice.chance(0.4)) {
+            blueprint.maxProducers = (int) dice.between(1, 20);
+        }
         return blueprint;
     }
 

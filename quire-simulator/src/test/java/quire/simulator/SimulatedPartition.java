@@ -12,10 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
+import quire.broker.Resends;
 import quire.model.JournalRow;
 import quire.model.Move;
 import quire.model.NodeInfo;
@@ -216,7 +216,22 @@ public final class SimulatedPartition {
 
     public Attempt produce(Attempt.Content content) {
         cluster.runUntil(this::isServed, ofSeconds(10));
-        return send(leader(), content, _ -> {});
+        return produceVia(leader(), content);
+    }
+
+    /** Sends a batch that must be refused as early, and then goes back to it. */
+    public Attempt produceTwice(Attempt.Content content) {
+        Attempt first = produce(content);
+        first.awaitOutcome();
+        if (!requireNonNull(first.result).isEarly()) {
+            throw world.violation("%s was answered with %s before its producer had gone back", first, first.result);
+        }
+        return produce(content);
+    }
+
+    /** For a story whose producer leaves out batches, as no stock one does. */
+    public void skipSequences(long producerId, int nextSequence) {
+        history.expectSequence(producerId, nextSequence);
     }
 
     public Attempt produceVia(SimulatedNode node, String text) {
@@ -224,14 +239,17 @@ public final class SimulatedPartition {
     }
 
     public Attempt produceVia(SimulatedNode node, Attempt.Content content) {
-        return send(node, content, _ -> {});
+        return send(node, requireNonNull(node.process()).resends, content, _ -> {});
     }
 
-    Attempt send(SimulatedNode node, Attempt.Content content, Consumer<Attempt> onAnswer) {
+    Attempt send(SimulatedNode node, Resends<Long> connection, Attempt.Content content, Consumer<Attempt> onAnswer) {
         List<Attempt> attempts = cluster.invariants.attempts();
         Attempt attempt = new Attempt(attempts.size(), this, content, requireNonNull(node.process()), world.now());
         attempts.add(attempt);
-        node.broker().append(lastKnownTopic, index, attempt.toBatch(), Broker.ANY_OFFSET, result -> {
+        byte[] batch = attempt.toBatch();
+        var arrival = connection.arrived(id, batch);
+        node.broker().produce(lastKnownTopic, index, batch, arrival.wentBackInEpoch(), result -> {
+            arrival.answered(result);
             world.note(() -> Trace.DETAIL + attempt + " in journal " + journal() + ": " + result);
             cluster.invariants.onAnswer(attempt, result);
             onAnswer.accept(attempt);

@@ -76,9 +76,9 @@ final class InFlightWrites {
         }
     }
 
-    void refuseAll(WriteRefusals refusals, Outcome outcome) {
+    void refuseAll(Outcome outcome) {
         while (!appended.isEmpty()) {
-            refusals.refuse(release().write(), outcome);
+            release().write().refuse(outcome, telemetry);
         }
     }
 

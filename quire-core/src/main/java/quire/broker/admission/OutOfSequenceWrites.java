@@ -1,60 +1,116 @@
 package quire.broker.admission;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
+import quire.broker.admission.LogSearches.Key;
 import quire.broker.status.Telemetry;
+import quire.model.Batches;
+import quire.model.ForgottenStretch;
+import quire.partition.Sequencer;
 
 /** Answers the batches that neither follow their producer's last one nor repeat a recent one. */
 final class OutOfSequenceWrites {
-    /** A repeat of 70 bytes can take megabytes of reading, so a tenant's further ones are told to try again. */
-    private static final int SEARCHES_PER_TENANT = 16;
-
-    private final Map<String, Integer> searches = new HashMap<>();
     private final LedJournal led;
-    private final Executor engine;
+    private final LogSearches searches;
     private final Telemetry telemetry;
 
-    OutOfSequenceWrites(LedJournal led, Executor engine, Telemetry telemetry) {
+    OutOfSequenceWrites(LedJournal led, LogSearches searches, Telemetry telemetry) {
         this.led = led;
-        this.engine = engine;
+        this.searches = searches;
         this.telemetry = telemetry;
     }
 
-    /** Some clients can't survive this answer, and the batches in the gap may have gone to a newer leader. */
-    void refuseAsOutOfOrder(ProducedBatch write) {
-        led.confirm()
-                .thenAccept(leading ->
-                        write.refuse(leading ? Outcome.OUT_OF_ORDER_SEQUENCE : Outcome.NOT_LEADER, telemetry));
+    /** Only in this epoch: in between, it may have sent an earlier batch to another leader. */
+    boolean hasGoneBack(ProducedBatch write) {
+        return write.wentBackInEpoch() == write.route().clientEpoch(led.epoch());
     }
 
-    /** What it finds is committed, so the answer holds even if this node has stopped leading by then. */
-    void answerFromLog(ProducedBatch write, long latestOffset) {
-        String tenant = write.topic().tenant();
-        if (searches.getOrDefault(tenant, 0) == SEARCHES_PER_TENANT) {
+    /**
+     * Some clients can't survive "out of order", so it is said only once no earlier batch can still be on its way, and none
+     * can have gone to a newer leader.
+     */
+    void refuse(ProducedBatch write) {
+        AppendResult refusal = hasGoneBack(write)
+                ? AppendResult.refused(Outcome.OUT_OF_ORDER_SEQUENCE)
+                : AppendResult.early(write.route().clientEpoch(led.epoch()));
+        led.confirm()
+                .thenAccept(leading ->
+                        write.refuse(leading ? refusal : AppendResult.refused(Outcome.NOT_LEADER), telemetry));
+    }
+
+    /**
+     * Five remembered batches are not always enough. A Java producer that learns of a new leader sends it fresh batches while
+     * five are still waiting at the old one, and repeats those only later. What the search finds is committed, so the answer
+     * holds even if this node has stopped leading by then.
+     */
+    void answerFromLog(ProducedBatch write, Sequencer.OldRepeat repeat) {
+        if (repeat.latestOffset() >= led.nextOffset(write.pieceId())) {
             write.refuse(Outcome.TIMED_OUT, telemetry);
             return;
         }
-        searches.merge(tenant, 1, Integer::sum);
-        long startOffset = led.startOffset(write.pieceId());
-        DuplicateBatchSearch.Reader reader = (offset, bytes) -> led.read(write.topic(), write.route(), offset, bytes);
-        var search = new DuplicateBatchSearch(write.batch(), startOffset, reader);
-        search.backFrom(latestOffset)
-                .whenCompleteAsync(
-                        (original, failure) -> {
-                            searches.computeIfPresent(tenant, (_, count) -> count == 1 ? null : count - 1);
-                            ProducedBatch searched = write.afterSearching(search.bytesRead());
-                            if (failure != null) {
-                                searched.refuse(Outcome.TIMED_OUT, telemetry);
-                            } else if (original.isPresent()) {
-                                searched.done().accept(new AppendResult(Outcome.OK, original.getAsLong(), startOffset));
-                            } else {
-                                refuseAsOutOfOrder(searched);
-                            }
-                        },
-                        engine);
+        searches.await(
+                write,
+                Key.ofOriginal(write),
+                () -> LogSearch.forOriginal(write, repeat.latestOffset()),
+                (searched, search) -> answerAfterLeg(searched, search, repeat.isCertain()));
+    }
+
+    private void answerAfterLeg(ProducedBatch write, LogSearch search, boolean isCertain) {
+        byte[] original = search.found();
+        if (original != null && isCopy(write.batch(), original)) {
+            long startOffset = led.startOffset(write.pieceId());
+            write.done().accept(new AppendResult(Outcome.OK, Batches.baseOffset(original), startOffset));
+        } else if (original == null && isCertain) {
+            write.done().accept(new AppendResult(Outcome.ALREADY_STORED, -1, -1));
+        } else if (search.isFinished()) {
+            refuse(write);
+        } else {
+            write.refuse(Outcome.TIMED_OUT, telemetry);
+        }
+    }
+
+    private static boolean isCopy(byte[] batch, byte[] original) {
+        return Batches.baseSequence(batch) == Batches.baseSequence(original)
+                && Batches.recordCount(batch) == Batches.recordCount(original);
+    }
+
+    /** What a finished {@link #recall} has found of the write's producer. */
+    Sequencer.@Nullable Recalled recalled(ProducedBatch write) {
+        return !searches.isEmpty()
+                        && searches.get(write.topic().tenant(), Key.ofProducer(write)) instanceof LogSearch search
+                        && search.isFinished()
+                ? new Sequencer.Recalled(search.found())
+                : null;
+    }
+
+    /** Looks for the latest batch of the write's producer, and then has the write judged again. */
+    void recall(ProducedBatch write, List<ForgottenStretch> stretches, Consumer<ProducedBatch> judgeAgain) {
+        searches.await(
+                write, Key.ofProducer(write), () -> LogSearch.forProducer(write, stretches), (searched, search) -> {
+                    if (search.isFinished()) {
+                        judgeAgain.accept(searched);
+                    } else {
+                        searched.refuse(Outcome.TIMED_OUT, telemetry);
+                    }
+                });
+    }
+
+    /** What was recalled of its producer is now out of date. */
+    void onAppended(ProducedBatch write) {
+        if (!searches.isEmpty()) {
+            searches.forget(write.topic().tenant(), Key.ofProducer(write));
+        }
+    }
+
+    void tick() {
+        searches.tick();
+    }
+
+    void refuseAll(Outcome outcome) {
+        searches.refuseAll(outcome);
     }
 }

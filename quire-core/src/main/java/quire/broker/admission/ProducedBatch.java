@@ -9,7 +9,13 @@ import quire.model.Topic;
 
 /** A client's batch on its way through the engine. */
 public record ProducedBatch(
-        Topic topic, Route route, byte[] batch, long expectedOffset, Consumer<AppendResult> done, long arrivedNanos) {
+        Topic topic,
+        Route route,
+        byte[] batch,
+        long expectedOffset,
+        int wentBackInEpoch,
+        Consumer<AppendResult> done,
+        long arrivedNanos) {
     public long pieceId() {
         return route.pieceId();
     }
@@ -17,18 +23,28 @@ public record ProducedBatch(
     public ProducedBatch routedBy(Route latest) {
         return latest.equals(route)
                 ? this
-                : new ProducedBatch(topic, latest, batch, expectedOffset, done, arrivedNanos);
+                : new ProducedBatch(topic, latest, batch, expectedOffset, wentBackInEpoch, done, arrivedNanos);
     }
 
     /** The same, but that its result tells of a search. */
     ProducedBatch afterSearching(long bytes) {
         return new ProducedBatch(
-                topic, route, batch, expectedOffset, result -> done.accept(result.afterSearching(bytes)), arrivedNanos);
+                topic,
+                route,
+                batch,
+                expectedOffset,
+                wentBackInEpoch,
+                result -> done.accept(result.afterSearching(bytes)),
+                arrivedNanos);
     }
 
     public void refuse(Outcome outcome, Telemetry telemetry) {
+        refuse(AppendResult.refused(outcome), telemetry);
+    }
+
+    void refuse(AppendResult refusal, Telemetry telemetry) {
         telemetry.refusals++;
-        done.accept(AppendResult.refused(outcome));
+        done.accept(refusal);
     }
 
     public int cost() {

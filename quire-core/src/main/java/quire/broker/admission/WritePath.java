@@ -6,6 +6,7 @@ import quire.broker.Broker;
 import quire.broker.Outcome;
 import quire.broker.replica.LeaderLog;
 import quire.broker.scheduling.FairQueue;
+import quire.broker.status.Telemetry;
 import quire.model.Batches;
 import quire.model.Catalog;
 import quire.model.Entry;
@@ -24,7 +25,8 @@ public final class WritePath {
     private final SpaceAdmission spaceAdmission;
     private final InFlightWrites inFlight;
     private final OutOfSequenceWrites outOfSequence;
-    private final WriteRefusals refusals;
+    private final Runnable settleSoon;
+    private final Telemetry telemetry;
     private final LongSupplier nanos;
     private final FairQueue<ProducedBatch> waiting = new FairQueue<>();
 
@@ -36,7 +38,8 @@ public final class WritePath {
             SpaceAdmission spaceAdmission,
             InFlightWrites inFlight,
             OutOfSequenceWrites outOfSequence,
-            WriteRefusals refusals,
+            Runnable settleSoon,
+            Telemetry telemetry,
             LongSupplier nanos) {
         this.journalId = journalId;
         this.log = log;
@@ -45,13 +48,14 @@ public final class WritePath {
         this.spaceAdmission = spaceAdmission;
         this.inFlight = inFlight;
         this.outOfSequence = outOfSequence;
-        this.refusals = refusals;
+        this.settleSoon = settleSoon;
+        this.telemetry = telemetry;
         this.nanos = nanos;
     }
 
     public void submit(ProducedBatch write) {
         if (log.isStuck()) {
-            refusals.refuse(write, Outcome.UNAVAILABLE);
+            write.refuse(Outcome.UNAVAILABLE, telemetry);
         } else if (log.isOpen()
                 && waiting.isEmpty()
                 && inFlight.hasRoom()
@@ -80,56 +84,59 @@ public final class WritePath {
 
     private void admit(ProducedBatch write) {
         if (catalog.isDeleted(write.topic().number())) {
-            refusals.refuse(write, Outcome.DELETED);
+            write.refuse(Outcome.DELETED, telemetry);
             return;
         }
         if (!catalog.routes().latest(write.route()).equals(write.route()) || !sequencer.isOpen(write.route())) {
-            refusals.refuse(write, Outcome.NOT_LEADER);
+            write.refuse(Outcome.NOT_LEADER, telemetry);
             return;
         }
         // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
         // appended.
-        switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId())) {
+        var sender = new Sequencer.Sender(outOfSequence.hasGoneBack(write), outOfSequence.recalled(write));
+        switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId(), sender)) {
             case Sequencer.Repeat(long baseOffset) -> inFlight.await(write, baseOffset);
-            case Sequencer.OldRepeat(long latestOffset) -> outOfSequence.answerFromLog(write, latestOffset);
+            case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat);
+            case Sequencer.MayBeForgotten(var stretches) -> outOfSequence.recall(write, stretches, this::submitAgain);
             case Sequencer.Verdict verdict -> admitNew(write, verdict);
         }
+    }
+
+    private void submitAgain(ProducedBatch write) {
+        submit(write);
+        settleSoon.run();
     }
 
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
     private void admitNew(ProducedBatch write, Sequencer.Verdict verdict) {
         Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
         if (space != Outcome.OK) {
-            refusals.refuse(write, space);
+            write.refuse(space, telemetry);
         } else if (verdict instanceof Sequencer.Fresh(long baseOffset)) {
             append(write, baseOffset);
         } else if (verdict instanceof Sequencer.Refusal refusal) {
             switch (refusal) {
-                case OVERTAKING -> refusals.refuse(write, Outcome.UNAVAILABLE);
-                case STALE_EPOCH -> refusals.refuse(write, Outcome.STALE_PRODUCER_EPOCH);
-                case OUT_OF_ORDER -> outOfSequence.refuseAsOutOfOrder(write);
+                case STALE_EPOCH -> write.refuse(Outcome.STALE_PRODUCER_EPOCH, telemetry);
+                case DOES_NOT_FOLLOW -> outOfSequence.refuse(write);
             }
         }
     }
 
     private void append(ProducedBatch write, long baseOffset) {
         if (write.expectedOffset() != Broker.ANY_OFFSET && write.expectedOffset() != baseOffset) {
-            refusals.refuse(write, Outcome.UNEXPECTED_OFFSET);
+            write.refuse(Outcome.UNEXPECTED_OFFSET, telemetry);
             return;
         }
         spaceAdmission.charge(write, journalId);
         Batches.stamp(write.batch(), baseOffset, write.route().clientEpoch(log.epoch()));
         Payload.Batch batch = new Payload.Batch(write.pieceId(), write.batch());
         sequencer.appended(log.leader().append(batch), batch);
+        outOfSequence.onAppended(write);
         inFlight.await(write, baseOffset);
     }
 
     public void onApplied(Entry entry, Payload.Batch batch) {
         sequencer.committed(entry, batch);
-    }
-
-    public void onContinued(long pieceId) {
-        sequencer.continued(pieceId);
     }
 
     public void answerCommitted() {
@@ -139,6 +146,7 @@ public final class WritePath {
     public void tick() {
         spaceAdmission.observe(log.headroom());
         refuseOverdue();
+        outOfSequence.tick();
     }
 
     /**
@@ -149,14 +157,15 @@ public final class WritePath {
         if (hasWaiting()) {
             long nowNanos = nanos.getAsLong();
             waiting.dropLines(write -> nowNanos - write.arrivedNanos() > LONGEST_WAIT_NANOS)
-                    .forEach(write -> refusals.refuse(write, Outcome.UNAVAILABLE));
+                    .forEach(write -> write.refuse(Outcome.UNAVAILABLE, telemetry));
         }
     }
 
     public void refuseAll(Outcome ifAppended, Outcome ifNot) {
-        inFlight.refuseAll(refusals, ifAppended);
+        inFlight.refuseAll(ifAppended);
+        outOfSequence.refuseAll(ifAppended);
         for (ProducedBatch write = waiting.poll(_ -> true); write != null; write = waiting.poll(_ -> true)) {
-            refusals.refuse(write, ifNot);
+            write.refuse(ifNot, telemetry);
         }
     }
 }

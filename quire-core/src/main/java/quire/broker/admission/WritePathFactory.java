@@ -41,16 +41,17 @@ public final class WritePathFactory {
         this.ackLatencies = ackLatencies;
     }
 
-    public WritePath create(LocalJournal journal, LeaderLog log, LedJournal view, WriteRefusals refusals) {
+    public WritePath create(LocalJournal journal, LeaderLog log, LedJournal view, Runnable settleSoon) {
         return new WritePath(
                 journal.id(),
                 log,
-                new Sequencer(journal.replica().state(), refusals.turnedAway()),
+                new Sequencer(journal.replica().state()),
                 catalog,
                 space,
                 inFlightWrites(journal),
-                new OutOfSequenceWrites(view, host.engine(), telemetry),
-                refusals,
+                new OutOfSequenceWrites(view, new LogSearches(view, host.engine(), telemetry), telemetry),
+                settleSoon,
+                telemetry,
                 host::elapsedNanos);
     }
 

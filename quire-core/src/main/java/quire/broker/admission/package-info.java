@@ -4,6 +4,6 @@
  * {@code InFlightWindow}s, until it commits.
  *
  * <p>It may use {@code replica}, {@code capacity}, {@code scheduling} and {@code status}. It belongs to the engine
- * thread, except that a {@code DuplicateBatchSearch} goes on wherever its reads complete.
+ * thread.
  */
 package quire.broker.admission;

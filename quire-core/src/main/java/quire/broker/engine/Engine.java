@@ -399,8 +399,23 @@ public final class Engine implements Broker {
 
     @Override
     public void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
+        dispatch(topic, partition, batch, expectedOffset, NO_EPOCH, done);
+    }
+
+    @Override
+    public void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
+        dispatch(topic, partition, batch, ANY_OFFSET, wentBackInEpoch, done);
+    }
+
+    private void dispatch(
+            Topic topic,
+            int partition,
+            byte[] batch,
+            long expectedOffset,
+            int wentBackIn,
+            Consumer<AppendResult> done) {
         Route route = cluster.catalog().routeOf(topic, partition);
-        ProducedBatch write = new ProducedBatch(topic, route, batch, expectedOffset, done, host.elapsedNanos());
+        var write = new ProducedBatch(topic, route, batch, expectedOffset, wentBackIn, done, host.elapsedNanos());
         host.engine().execute(() -> writes.dispatch(write));
     }
 

@@ -4,7 +4,6 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quire.broker.EngineConfig;
 import quire.broker.Host;
-import quire.broker.admission.WriteRefusals;
 import quire.broker.catchup.CatchUpBudget;
 import quire.broker.catchup.CopySource;
 import quire.broker.catchup.DamageTrimmer;
@@ -90,7 +89,7 @@ final class JournalAssembler {
                 messenger,
                 leaders,
                 () -> new FollowerRole(journal, messenger, catchUpBudget, pullers),
-                new WriteRefusals(host::elapsedNanos, telemetry),
+                telemetry,
                 moves::act,
                 scheduler);
         var expiry = new ProducerExpiry(replica, cluster, config.maxProducers());

@@ -4,7 +4,6 @@ import java.util.function.BooleanSupplier;
 import quire.broker.Broker;
 import quire.broker.Host;
 import quire.broker.admission.WritePathFactory;
-import quire.broker.admission.WriteRefusals;
 import quire.broker.history.HistoryReader;
 import quire.broker.journal.LeaderRole;
 import quire.broker.journal.LeaderRoleFactory;
@@ -70,7 +69,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
     }
 
     @Override
-    public LeaderRole create(LocalJournal journal, WriteRefusals refusals, Runnable settleSoon) {
+    public LeaderRole create(LocalJournal journal, Runnable settleSoon) {
         var takeover = new TakeoverTimer(journal, host::elapsedNanos, telemetry);
         var leader =
                 new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
@@ -88,7 +87,7 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
                 journal,
                 log,
                 view,
-                writePaths.create(journal, log, view, refusals),
+                writePaths.create(journal, log, view, settleSoon),
                 deletions,
                 probe,
                 meter,

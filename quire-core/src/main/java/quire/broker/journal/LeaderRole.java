@@ -84,9 +84,6 @@ public final class LeaderRole {
     }
 
     void onApplied(Entry entry) {
-        if (entry.payload() instanceof Payload.ContinuePieces(var continued)) {
-            continued.forEach(handoff -> writes.onContinued(handoff.route().pieceId()));
-        }
         if (log.isServing() && entry.payload() instanceof Payload.Batch batch) {
             writes.onApplied(entry, batch);
             committed.add(batch.bytes().length);

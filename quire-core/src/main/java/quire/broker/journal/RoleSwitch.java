@@ -5,11 +5,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.admission.ProducedBatch;
-import quire.broker.admission.WriteRefusals;
 import quire.broker.replica.ControlLog;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.scheduling.SendScheduler;
+import quire.broker.status.Telemetry;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
 import quire.model.Member;
@@ -25,7 +25,7 @@ public final class RoleSwitch {
     private final Surroundings surroundings;
     private final LeaderRoleFactory leaders;
     private final Supplier<FollowerRole> followers;
-    private final WriteRefusals refusals;
+    private final Telemetry telemetry;
     private final Consumer<ControlLog> afterEachTurn;
     private final Runnable settleSoon;
     private final HandoverGracePeriod handover = new HandoverGracePeriod();
@@ -40,14 +40,14 @@ public final class RoleSwitch {
             Surroundings surroundings,
             LeaderRoleFactory leaders,
             Supplier<FollowerRole> followers,
-            WriteRefusals refusals,
+            Telemetry telemetry,
             Consumer<ControlLog> afterEachTurn,
             SendScheduler scheduler) {
         this.journal = journal;
         this.surroundings = surroundings;
         this.leaders = leaders;
         this.followers = followers;
-        this.refusals = refusals;
+        this.telemetry = telemetry;
         this.afterEachTurn = afterEachTurn;
         this.settleSoon = scheduler.register(this::settle);
     }
@@ -78,7 +78,7 @@ public final class RoleSwitch {
         }
         if (journal.row().isLedBy(journal.self())) {
             journal.clock().raiseTo(journal.lastStampMillis());
-            leading = leaders.create(journal, refusals, settleSoon);
+            leading = leaders.create(journal, settleSoon);
             stepAsideIfOffDuty(leading);
         } else if (isLedElsewhere()) {
             following = followers.get();
@@ -134,7 +134,7 @@ public final class RoleSwitch {
             leading.submit(write);
             settleSoon.run();
         } else if (!handover.hold(write)) {
-            refusals.refuse(write, Outcome.NOT_LEADER);
+            write.refuse(Outcome.NOT_LEADER, telemetry);
         }
     }
 

@@ -20,10 +20,9 @@ import quire.storage.Replica;
 
 /**
  * Has a journal forget the idempotent producers that are stale, and others when there are too many. A forgotten
- * producer may go on from any sequence, so that costs it only the recognition of a late retry.
+ * producer may go on from any sequence, at the cost of one retry and perhaps a search of the log.
  */
 public final class ProducerExpiry {
-    private static final long LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
     private static final long STEP_MILLIS = Duration.ofHours(1).toMillis();
     private static final int MAX_CUTOFFS_PER_ENTRY = 10_000;
 
@@ -50,7 +49,7 @@ public final class ProducerExpiry {
             return;
         }
         int limit = maxProducersPerJournal();
-        long staleBefore = nowMillis - nowMillis % STEP_MILLIS - LIFETIME_MILLIS;
+        long staleBefore = nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS;
         List<Payload.ProducerCutoff> cutoffs = producers.size() > limit
                 ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf)
                 : ProducerEviction.ofSilent(producers, staleBefore);

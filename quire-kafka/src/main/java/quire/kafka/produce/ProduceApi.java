@@ -4,8 +4,9 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import quire.broker.Resends;
 import quire.kafka.cluster.Directory;
-import quire.kafka.net.Alarms;
+import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Route;
@@ -20,12 +21,10 @@ public final class ProduceApi implements Endpoint {
     private static final int MAX_UNANSWERED = 4096;
 
     private final Directory directory;
-    private final RefusedBatches refused;
+    private final Resends<PartitionRef> resends = new Resends<>(System::nanoTime);
 
-    private ProduceApi(Directory directory, Alarms alarms) {
+    private ProduceApi(Directory directory) {
         this.directory = directory;
-        refused = new RefusedBatches(
-                System::nanoTime, task -> alarms.set(new Alarms.Alarm(task), RefusedBatches.MEMORY_MILLIS));
     }
 
     public static Route route(Directory directory) {
@@ -33,7 +32,7 @@ public final class ProduceApi implements Endpoint {
                 ApiKeys.PRODUCE,
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
-                (loop, caller) -> new ProduceApi(directory.seenBy(caller), loop.alarms()));
+                (_, caller) -> new ProduceApi(directory.seenBy(caller)));
     }
 
     @Override
@@ -47,7 +46,7 @@ public final class ProduceApi implements Endpoint {
     }
 
     private ProduceCall prepare(Exchange exchange, ByteBuffer body) {
-        return new ProduceCall(exchange, exchange.parse(new ProduceRequestData(), body), directory, refused);
+        return new ProduceCall(exchange, exchange.parse(new ProduceRequestData(), body), directory, resends);
     }
 
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */

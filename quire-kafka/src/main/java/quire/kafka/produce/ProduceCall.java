@@ -10,7 +10,7 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
-import quire.broker.Broker;
+import quire.broker.Resends;
 import quire.kafka.InternalTopics;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.batch.Inflation;
@@ -37,7 +37,7 @@ final class ProduceCall {
 
     private final Exchange exchange;
     private final Directory directory;
-    private final RefusedBatches refused;
+    private final Resends<PartitionRef> resends;
     private final boolean wantsReply;
     private final ProduceResponseData response = new ProduceResponseData();
     private final List<Write> writes = new ArrayList<>(1);
@@ -49,10 +49,10 @@ final class ProduceCall {
     private boolean holdingOthers;
 
     /** Copies the batches out of the request, whose buffer is about to be reused. */
-    ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, RefusedBatches refused) {
+    ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, Resends<PartitionRef> resends) {
         this.exchange = exchange;
         this.directory = directory;
-        this.refused = refused;
+        this.resends = resends;
         wantsReply = request.acks() != 0;
         for (var topic : request.topicData()) {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -72,6 +72,7 @@ final class ProduceCall {
     }
 
     void start() {
+        writes.forEach(write -> write.noteArrival(resends));
         if (sentBytes <= SENT_ON_LOOP_BYTES && validate(INFLATION_ON_LOOP_BYTES, false)) {
             locate();
             return;
@@ -151,14 +152,14 @@ final class ProduceCall {
                     if (directory.topicIfWritesWait(write.partition) instanceof Topic topic) {
                         append(write, batch, topic);
                     } else {
-                        refuseForNow(write, batch, error);
+                        write.refuse(error, null);
                     }
                 }
                 case Location.Unknown unknown -> {
                     if (synced == null) {
                         return false;
                     }
-                    refuseForNow(write, batch, unknown.errorAfterSync(synced));
+                    write.refuse(unknown.errorAfterSync(synced), null);
                 }
             }
         }
@@ -174,16 +175,14 @@ final class ProduceCall {
     private void append(Write write, byte[] batch, Topic topic) {
         if (InternalTopics.contains(topic.name())) {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
-        } else if (refused.wouldOvertake(write.partition, batch)) {
-            write.refuse(Errors.NOT_ENOUGH_REPLICAS, "An earlier batch was refused, and must be sent again first.");
         } else if (!directory.caller().isUnrestricted() && isProducerIdInvented(batch)) {
-            refuseForNow(write, batch, Errors.NOT_ENOUGH_REPLICAS);
+            write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
         } else {
             exchange.allowance().chargeWrite(topic, batch.length);
             write.batch = null;
             write.topic = topic;
             unfinished.incrementAndGet();
-            directory.broker().append(topic, write.partition.index(), batch, Broker.ANY_OFFSET, write);
+            directory.broker().produce(topic, write.partition.index(), batch, write.wentBackInEpoch(), write);
         }
     }
 
@@ -193,11 +192,6 @@ final class ProduceCall {
      */
     private boolean isProducerIdInvented(byte[] batch) {
         return Batches.producerId(batch) >= directory.broker().cluster().nextProducerId();
-    }
-
-    private void refuseForNow(Write write, byte[] batch, Errors error) {
-        refused.remember(write.partition, batch);
-        write.refuse(error, null);
     }
 
     private void holdOthersBack() {
@@ -220,6 +214,7 @@ final class ProduceCall {
     private void answer() {
         boolean sendsAway = false;
         for (Write write : writes) {
+            write.noteAnswer();
             if (write.failed()) {
                 write.explainFailure(response, exchange.version(), directory);
                 // A close is the only way to make a producer that reads no replies look for the leader again.

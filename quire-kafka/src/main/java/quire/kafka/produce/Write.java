@@ -12,10 +12,13 @@ import org.apache.kafka.common.record.internal.BaseRecords;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
+import quire.broker.Broker;
 import quire.broker.Outcome;
+import quire.broker.Resends;
 import quire.kafka.batch.BatchValidator;
 import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.PartitionRef;
+import quire.model.Batches;
 import quire.model.NodeInfo;
 import quire.model.Topic;
 
@@ -35,6 +38,10 @@ final class Write implements Consumer<AppendResult> {
 
     private final ProduceCall call;
     private Errors error = Errors.NONE;
+    /** Null unless its producer is idempotent. */
+    private Resends<PartitionRef>.@Nullable Arrival arrival;
+
+    private @Nullable AppendResult result;
 
     Write(ProduceCall call, PartitionRef partition) {
         this.call = call;
@@ -54,6 +61,22 @@ final class Write implements Consumer<AppendResult> {
         }
     }
 
+    void noteArrival(Resends<PartitionRef> resends) {
+        if (batch != null && batch.length >= Batches.HEADER_BYTES && Batches.producerId(batch) >= 0) {
+            arrival = resends.arrived(partition, batch);
+        }
+    }
+
+    int wentBackInEpoch() {
+        return arrival == null ? Broker.NO_EPOCH : arrival.wentBackInEpoch();
+    }
+
+    void noteAnswer() {
+        if (arrival != null && result != null) {
+            arrival.answered(result);
+        }
+    }
+
     void refuse(Errors reason, @Nullable String message) {
         batch = null;
         error = reason;
@@ -67,6 +90,7 @@ final class Write implements Consumer<AppendResult> {
     /** On the engine's thread. */
     @Override
     public void accept(AppendResult result) {
+        this.result = result;
         error = errorFor(result.outcome());
         answer.setBaseOffset(result.baseOffset()).setLogStartOffset(result.startOffset());
         if (result.outcome() == Outcome.DISK_FULL) {
@@ -75,6 +99,8 @@ final class Write implements Consumer<AppendResult> {
             answer.setErrorMessage("The tenant has stored all that its quota allows.");
         } else if (result.outcome() == Outcome.SUSPENDED) {
             answer.setErrorMessage("An operator has suspended the tenant.");
+        } else if (result.isEarly()) {
+            answer.setErrorMessage("An earlier batch may be missing. Send again from the oldest unanswered one.");
         }
         if (result.searchedBytes() > 0 && topic != null) {
             call.chargeSearch(topic, result.searchedBytes());
@@ -113,6 +139,7 @@ final class Write implements Consumer<AppendResult> {
     private Errors errorFor(Outcome outcome) {
         return switch (outcome) {
             case OK -> Errors.NONE;
+            case ALREADY_STORED -> Errors.DUPLICATE_SEQUENCE_NUMBER;
             case NOT_LEADER -> Errors.NOT_LEADER_OR_FOLLOWER;
             case UNAVAILABLE -> Errors.NOT_ENOUGH_REPLICAS;
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;

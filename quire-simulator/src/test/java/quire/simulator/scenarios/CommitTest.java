@@ -96,7 +96,7 @@ class CommitTest extends OneJournalStory {
     void aBatchThatOvertakesItsPredecessorIsRefused() {
         orders.produce(Attempt.Content.idempotent("created", 7, 0)).awaitAcknowledged();
 
-        var early = orders.produce(Attempt.Content.idempotent("shipped", 7, 2));
+        var early = orders.produceTwice(Attempt.Content.idempotent("shipped", 7, 2));
 
         assertThat(early.awaitOutcome()).isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
     }

@@ -91,7 +91,7 @@ class FairnessTest {
 
         assertThat(orders.replicas()).allMatch(node -> node.statusOf(orders).producers() <= 150);
         assertThat(orders.produce(payment).awaitAcknowledged()).isEqualTo(offset);
-        assertThat(orders.produce(Attempt.Content.idempotent("overtaking", 1, 1))
+        assertThat(orders.produceTwice(Attempt.Content.idempotent("overtaking", 1, 1))
                         .awaitOutcome())
                 .isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
     }
@@ -107,7 +107,7 @@ class FairnessTest {
         cluster.runFor(ofSeconds(1));
 
         assertThat(events.replicas()).allMatch(node -> node.statusOf(events).producers() <= 16);
-        events.produce(Attempt.Content.idempotent("again", 0, 1)).awaitAcknowledged();
+        events.produceTwice(Attempt.Content.idempotent("again", 0, 1)).awaitAcknowledged();
     }
 
     @Test

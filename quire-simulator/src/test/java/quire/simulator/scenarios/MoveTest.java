@@ -86,7 +86,7 @@ class MoveTest {
 
         assertThat(orders.produce(Content.idempotent("paid", 7, 0)).awaitAcknowledged())
                 .isZero();
-        assertThat(orders.produce(Content.idempotent("lost", 7, 3)).awaitOutcome())
+        assertThat(orders.produceTwice(Content.idempotent("lost", 7, 3)).awaitOutcome())
                 .isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
         assertThat(orders.produce(Content.idempotent("shipped", 7, 2)).awaitAcknowledged())
                 .isEqualTo(2);

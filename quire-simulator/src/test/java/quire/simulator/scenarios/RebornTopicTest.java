@@ -57,7 +57,7 @@ class RebornTopicTest extends OneJournalStory {
         cluster.runFor(ofSeconds(1));
         long young = newProducerIdFrom(b);
 
-        assertThat(reborn.produce(Attempt.Content.idempotent("second", young, 1))
+        assertThat(reborn.produceTwice(Attempt.Content.idempotent("second", young, 1))
                         .awaitOutcome())
                 .isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
         reborn.produce(Attempt.Content.idempotent("first", young, 0)).awaitAcknowledged();

@@ -22,8 +22,9 @@ enum ListedDifference {
             it -> it.is("NONE", "INVALID_.*") && (it.mentions("'odd'") || it.mentions("'no.such'"))),
     FIRST_SEQUENCE(
             "Produce .*errorCode",
-            it -> it.is("NONE", "OUT_OF_ORDER_SEQUENCE_NUMBER")
+            it -> it.is("NONE", "OUT_OF_ORDER_SEQUENCE_NUMBER|NOT_ENOUGH_REPLICAS")
                     && "true".equals(it.kafkaFacts().get(it.beside("newProducer")))),
+    EARLY_BATCHES("Produce .*errorCode", it -> it.is("OUT_OF_ORDER_SEQUENCE_NUMBER", "NOT_ENOUGH_REPLICAS")),
     APPEND_TIME_OF_A_RETRY("Produce .*logAppendTimeMs", it -> it.quire().equals("-1")),
     BATCH_CUT_SHORT("Produce .*errorCode", it -> it.is("INVALID_RECORD", "CORRUPT_MESSAGE") && it.mentions("'cut'")),
     TWO_FAULTS(
@@ -37,7 +38,9 @@ enum ListedDifference {
                     || it.is("UNSUPPORTED_VERSION", ".*_LEADER_EPOCH")
                     || it.is("INVALID_FETCH_SESSION_EPOCH", "FETCH_SESSION_TOPIC_ID_ERROR")),
     TRANSACTIONS("InitProducerId errorCode", it -> it.is("INVALID_REQUEST", "UNSUPPORTED_VERSION")),
-    OLD_RETRIES("Produce .*errorCode", it -> it.is("OUT_OF_ORDER_SEQUENCE_NUMBER", "NONE") && it.mentions("'older'")),
+    OLD_RETRIES(
+            "Produce .*errorCode",
+            it -> it.is("OUT_OF_ORDER_SEQUENCE_NUMBER", "NONE|DUPLICATE_SEQUENCE_NUMBER") && it.mentions("'older'")),
     UNACKNOWLEDGED_FAILURES("Metadata unanswered", it -> it.kafka().equals("closed") && it.mentions("{topics:[]}")),
     DELETED_IN_A_SESSION(
             "Fetch .*errorCode",
@@ -60,7 +63,6 @@ enum ListedDifference {
     INHERITED_SETTINGS,
     PRODUCERS_OF_DELETED_MESSAGES,
     PASSED_OVER_PARTITIONS,
-    BEHIND_A_REFUSED_BATCH,
     SESSIONS_BY_CONNECTION;
 
     private final Pattern field;

@@ -1,0 +1,105 @@
+package quire.broker;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.function.LongSupplier;
+import quire.model.Batches;
+
+/**
+ * Tells, for one connection, when an idempotent producer has <em>gone back</em> after a batch was refused as early.
+ *
+ * <p>A batch that doesn't follow its producer's last stored one may have others before it that are still on their way, or
+ * waiting at another node. But a producer sends again only from its oldest unanswered batch. So once its sequence stops
+ * rising, nothing is before it. Losing this memory costs a retry, and never a wrong answer.
+ *
+ * @param <P> names a partition as the connection's client does
+ */
+public final class Resends<P extends Comparable<P>> {
+    /** A producer with more partitions than this gets through in several rounds. */
+    static final int MAX_KEPT = 1024;
+
+    /** Only then does one make way for another. Any sooner, and each might be pushed out before its retry came. */
+    static final long PATIENCE_NANOS = 30_000_000_000L;
+
+    /** A client can choose keys that all hash alike, and a hash table stays quick only if it can sort them. */
+    private record Key<P extends Comparable<P>>(P partition, long producerId, short producerEpoch)
+            implements Comparable<Key<P>> {
+        @Override
+        public int compareTo(Key<P> other) {
+            return Comparator.<Key<P>>comparingLong(Key::producerId)
+                    .thenComparingInt(Key::producerEpoch)
+                    .thenComparing(Key::partition)
+                    .compare(this, other);
+        }
+    }
+
+    /** @param sequence of the last batch that arrived, whatever became of it */
+    private record Refusal(int leaderEpoch, int sequence, long atNanos) {}
+
+    private final LinkedHashMap<Key<P>, Refusal> refusals = new LinkedHashMap<>();
+    private final LongSupplier nanos;
+
+    public Resends(LongSupplier nanos) {
+        this.nanos = nanos;
+    }
+
+    /** One batch, from its arrival to its answer. */
+    public final class Arrival {
+        private final Key<P> key;
+        private final int sequence;
+        private final int wentBackInEpoch;
+
+        private Arrival(Key<P> key, int sequence, int wentBackInEpoch) {
+            this.key = key;
+            this.sequence = sequence;
+            this.wentBackInEpoch = wentBackInEpoch;
+        }
+
+        /** The leader epoch of the refusal after which its producer has gone back to it, or {@link Broker#NO_EPOCH}. */
+        public int wentBackInEpoch() {
+            return wentBackInEpoch;
+        }
+
+        /** To be called before the client can hear of the result. */
+        public void answered(AppendResult result) {
+            if (result.isEarly()) {
+                remember(key, result.earlyInEpoch(), sequence);
+            } else if (result.outcome().isStored() && !refusals.isEmpty()) {
+                refusals.remove(key);
+            }
+        }
+    }
+
+    /** Must see every batch in the order sent, also those that never reach the engine. */
+    public Arrival arrived(P partition, byte[] batch) {
+        Key<P> key = new Key<>(partition, Batches.producerId(batch), Batches.producerEpoch(batch));
+        int sequence = Batches.baseSequence(batch);
+        Refusal last = refusals.isEmpty() ? null : refusals.get(key);
+        if (last == null) {
+            return new Arrival(key, sequence, Broker.NO_EPOCH);
+        }
+        refusals.putLast(key, new Refusal(last.leaderEpoch(), sequence, nanos.getAsLong()));
+        return new Arrival(key, sequence, follows(sequence, last.sequence()) ? Broker.NO_EPOCH : last.leaderEpoch());
+    }
+
+    int size() {
+        return refusals.size();
+    }
+
+    private void remember(Key<P> key, int leaderEpoch, int sequence) {
+        long nowNanos = nanos.getAsLong();
+        Refusal last = refusals.get(key);
+        if (last == null && refusals.size() == MAX_KEPT) {
+            if (nowNanos - refusals.firstEntry().getValue().atNanos() < PATIENCE_NANOS) {
+                return;
+            }
+            refusals.pollFirstEntry();
+        }
+        refusals.putLast(key, new Refusal(leaderEpoch, last == null ? sequence : last.sequence(), nowNanos));
+    }
+
+    /** Sequence numbers have 31 bits and wrap. */
+    private static boolean follows(int sequence, int earlier) {
+        return (sequence - earlier) << 1 > 0;
+    }
+}

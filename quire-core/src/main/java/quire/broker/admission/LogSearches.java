@@ -1,0 +1,178 @@
+package quire.broker.admission;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quire.broker.LedJournal;
+import quire.broker.Outcome;
+import quire.broker.status.Telemetry;
+import quire.model.Batches;
+import quire.model.Ticks;
+
+/**
+ * One leader's searches of its log, and the writes that wait for them. A search that takes long never becomes a guess: its
+ * writes are told to try again, and it goes on when they do. They carry what it has read to their tenant's quota.
+ */
+final class LogSearches {
+    /** A batch of 70 bytes can take megabytes of reading, so each tenant has only so many of these. */
+    private static final int RUNNING = 16;
+
+    private static final int KEPT = 512;
+    private static final int WRITES_PER_SEARCH = 16;
+
+    private static final int WAIT_TICKS = 3 * Ticks.PER_SECOND;
+    private static final int IDLE_TICKS = 120 * Ticks.PER_SECOND;
+
+    /** @param batch its epoch and sequence, or -1 for whichever is the producer's latest */
+    record Key(long pieceId, long producerId, long batch) {
+        static Key ofProducer(ProducedBatch write) {
+            return new Key(write.pieceId(), Batches.producerId(write.batch()), -1);
+        }
+
+        static Key ofOriginal(ProducedBatch write) {
+            long batch = (long) Batches.producerEpoch(write.batch()) << 32 | Batches.baseSequence(write.batch());
+            return new Key(write.pieceId(), Batches.producerId(write.batch()), batch);
+        }
+    }
+
+    private static final class Job {
+        final LogSearch search;
+        List<ProducedBatch> waiting = new ArrayList<>();
+        /** Running, or in line to. */
+        boolean isBusy;
+
+        long chargedBytes;
+        long askedAtTick;
+
+        Job(LogSearch search) {
+            this.search = search;
+        }
+    }
+
+    private static final class Share {
+        final Map<Key, Job> jobs = new LinkedHashMap<>();
+        final ArrayDeque<Runnable> line = new ArrayDeque<>();
+        int running;
+    }
+
+    private final Map<String, Share> byTenant = new LinkedHashMap<>();
+    private final LedJournal led;
+    private final Executor engine;
+    private final Telemetry telemetry;
+    private long tick;
+
+    LogSearches(LedJournal led, Executor engine, Telemetry telemetry) {
+        this.led = led;
+        this.engine = engine;
+        this.telemetry = telemetry;
+    }
+
+    @Nullable
+    LogSearch get(String tenant, Key key) {
+        return byTenant.get(tenant) instanceof Share share && share.jobs.get(key) instanceof Job job
+                ? job.search
+                : null;
+    }
+
+    void forget(String tenant, Key key) {
+        if (byTenant.get(tenant) instanceof Share share && share.jobs.remove(key) instanceof Job job) {
+            refuseWaiting(job, Outcome.TIMED_OUT);
+        }
+    }
+
+    boolean isEmpty() {
+        return byTenant.isEmpty();
+    }
+
+    /** Has the write wait for the next leg of a search, and then hands it on or refuses it for now. */
+    void await(
+            ProducedBatch write,
+            Key key,
+            Supplier<LogSearch> newSearch,
+            BiConsumer<ProducedBatch, LogSearch> afterLeg) {
+        Share share = byTenant.computeIfAbsent(write.topic().tenant(), _ -> new Share());
+        Job job = share.jobs.computeIfAbsent(key, _ -> new Job(newSearch.get()));
+        if (share.jobs.size() > KEPT && !makeRoom(share, job)) {
+            share.jobs.remove(key);
+            write.refuse(Outcome.TIMED_OUT, telemetry);
+        } else if (job.waiting.size() == WRITES_PER_SEARCH) {
+            write.refuse(Outcome.TIMED_OUT, telemetry);
+        } else {
+            job.askedAtTick = job.waiting.isEmpty() ? tick : job.askedAtTick;
+            job.waiting.add(write);
+            if (!job.isBusy) {
+                job.isBusy = true;
+                share.line.add(() -> run(share, job, afterLeg));
+                startNext(share);
+            }
+        }
+    }
+
+    /** One that is unfinished stays, or it might never finish. */
+    private static boolean makeRoom(Share share, Job newcomer) {
+        return share.jobs.values().removeIf(job -> job != newcomer && !job.isBusy && job.search.isFinished());
+    }
+
+    private static void startNext(Share share) {
+        while (share.running < RUNNING && !share.line.isEmpty()) {
+            share.line.remove().run();
+        }
+    }
+
+    private void run(Share share, Job job, BiConsumer<ProducedBatch, LogSearch> afterLeg) {
+        if (job.waiting.isEmpty()) {
+            job.isBusy = false;
+            return;
+        }
+        share.running++;
+        job.search
+                .runLeg(led, engine)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            share.running--;
+                            job.isBusy = false;
+                            if (failure == null) {
+                                takeWaiting(job).forEach(write -> afterLeg.accept(write, job.search));
+                            } else {
+                                refuseWaiting(job, Outcome.TIMED_OUT);
+                            }
+                            startNext(share);
+                        },
+                        engine);
+    }
+
+    private static List<ProducedBatch> takeWaiting(Job job) {
+        List<ProducedBatch> writes = job.waiting;
+        job.waiting = new ArrayList<>();
+        if (!writes.isEmpty()) {
+            writes.set(0, writes.getFirst().afterSearching(job.search.bytesRead() - job.chargedBytes));
+            job.chargedBytes = job.search.bytesRead();
+        }
+        return writes;
+    }
+
+    private void refuseWaiting(Job job, Outcome outcome) {
+        takeWaiting(job).forEach(write -> write.refuse(outcome, telemetry));
+    }
+
+    void tick() {
+        tick++;
+        for (Share share : byTenant.values()) {
+            share.jobs.values().stream()
+                    .filter(job -> !job.waiting.isEmpty() && tick - job.askedAtTick > WAIT_TICKS)
+                    .forEach(job -> refuseWaiting(job, Outcome.TIMED_OUT));
+            share.jobs.values().removeIf(job -> !job.isBusy && tick - job.askedAtTick > IDLE_TICKS);
+        }
+        byTenant.values().removeIf(share -> share.jobs.isEmpty() && share.running == 0);
+    }
+
+    void refuseAll(Outcome outcome) {
+        byTenant.values().forEach(share -> share.jobs.values().forEach(job -> refuseWaiting(job, outcome)));
+    }
+}

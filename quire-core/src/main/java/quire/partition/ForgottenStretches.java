@@ -1,0 +1,45 @@
+package quire.partition;
+
+import java.util.ArrayList;
+import java.util.List;
+import quire.model.ForgottenStretch;
+
+/** Keeps a partition's list of {@link ForgottenStretch}es short, without losing track of a producer that may yet retry. */
+final class ForgottenStretches {
+    static final int MAX_KEPT = 8;
+
+    private ForgottenStretches() {}
+
+    /** A partition forgets its producers in the order in which they last wrote, so the list is in the order of offsets. */
+    static List<ForgottenStretch> with(
+            List<ForgottenStretch> before, long producerId, ProducerHistory forgotten, long nowMillis) {
+        List<ForgottenStretch> stretches = new ArrayList<>(before);
+        long offset = forgotten.latestOffset();
+        int run = forgotten.run() == forgotten.nextSequence() ? ProducerHistory.LONGEST_RUN : forgotten.run();
+        stretches.add(new ForgottenStretch(offset, offset + 1, producerId, producerId, forgotten.timeMillis(), run));
+        stretches.removeIf(stretch -> nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS);
+        if (stretches.size() > MAX_KEPT) {
+            if (nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {
+                stretches.removeFirst();
+            } else {
+                joinClosest(stretches);
+            }
+        }
+        return List.copyOf(stretches);
+    }
+
+    private static void joinClosest(List<ForgottenStretch> stretches) {
+        int closest = 0;
+        for (int i = 1; i < stretches.size() - 1; i++) {
+            if (lengthOfPair(stretches, i) < lengthOfPair(stretches, closest)) {
+                closest = i;
+            }
+        }
+        ForgottenStretch next = stretches.remove(closest + 1);
+        stretches.set(closest, stretches.get(closest).joinedTo(next));
+    }
+
+    private static long lengthOfPair(List<ForgottenStretch> stretches, int first) {
+        return stretches.get(first + 1).endOffset() - stretches.get(first).startOffset();
+    }
+}

@@ -1,0 +1,101 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.broker.Outcome;
+import quire.simulator.Attempt;
+import quire.simulator.Attempt.Content;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+
+/** Each journal has room for ten producers, and producer 25 is pushed out while it may still be retrying. */
+class EvictedProducerTest {
+    private final SimulatedCluster cluster =
+            SimulatedCluster.withNodes(3).journalsPerNode(1).maxProducers(30).start();
+    private final SimulatedPartition orders =
+            cluster.createTopic("shop.orders", 6, Map.of()).getFirst();
+
+    @Test
+    void allItsRetriesGetTheirOffsetsAfterARestartAndAMove() {
+        write(0, 8);
+        pushOut();
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.healAndSettle();
+        orders.moveTo((orders.journal() + 1) % 3);
+
+        for (int sequence = 0; sequence < 8; sequence++) {
+            assertThat(orders.produce(batch(sequence)).awaitAcknowledged()).isEqualTo(sequence);
+        }
+        orders.produceTwice(batch(8)).awaitAcknowledged();
+    }
+
+    @Test
+    void whatASearchFoundIsNotTrustedOnceItHasWrittenAgain() {
+        pushOut();
+        long offset = orders.produce(batch(0)).awaitAcknowledged();
+        pushOut(100);
+
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isEqualTo(offset);
+    }
+
+    @Test
+    void aNewProducersFirstBatchesWaitForTheSearchInOrder() {
+        pushOut();
+
+        List<Attempt> writes = IntStream.range(0, 5)
+                .mapToObj(sequence -> orders.produce(batch(sequence)))
+                .toList();
+
+        assertThat(writes.stream().map(Attempt::awaitAcknowledged).toList()).isSorted();
+    }
+
+    @Test
+    void aRetryIsConfirmedWhileAnyLaterBatchOfItsProducerIsRetained() {
+        write(0, 3);
+        pushOut();
+        cluster.await(orders.trimVia(orders.leader(), 2));
+
+        assertThat(orders.produce(batch(0)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+    }
+
+    @Test
+    @ExpectedToFail("With its row and all its messages gone, nothing tells its retry from a new batch")
+    void aRetryIsNoDuplicateThoughAllItsProducersMessagesAreDeleted() {
+        write(0, 1);
+        pushOut();
+        cluster.await(orders.trimVia(orders.leader(), 1));
+
+        orders.produce(batch(0)).awaitOutcome();
+
+        assertThat(orders.consumeAll()).doesNotContain("paid");
+    }
+
+    private void write(int fromSequence, int toSequence) {
+        IntStream.range(fromSequence, toSequence)
+                .forEach(sequence -> orders.produce(batch(sequence)).awaitAcknowledged());
+    }
+
+    private void pushOut() {
+        pushOut(0);
+    }
+
+    /** Their ids come in no order, as they do from several nodes, and lie on both sides of 25. */
+    private void pushOut(int firstId) {
+        for (int i = 0; i < 50; i++) {
+            orders.produce(Content.idempotent("hello", firstId + 2 * (i * 31 % 50), 0))
+                    .awaitAcknowledged();
+        }
+        cluster.runFor(ofSeconds(1));
+    }
+
+    private static Content batch(int sequence) {
+        return Content.idempotent("paid", 25, sequence);
+    }
+}
