@@ -200,3 +200,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-dry-run-over-its-quota](a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused
 - [sizes-of-a-moving-partition](sizes-of-a-moving-partition.md): listings of sizes left out a partition whose move was slow
 - [small-things-for-operators](small-things-for-operators.md): a stack trace for early data, another for a deleted topic, and wrong versions in the documents
+- [delivered-but-never-stored](delivered-but-never-stored.md): a forgotten producer's second batch overtook its first, and librdkafka reported both
+- [early-is-not-out-of-order](early-is-not-out-of-order.md): an answer that made librdkafka duplicate or stop
+- [a-live-producer-forgotten](a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
+- [a-stored-batch-refused-for-good](a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back

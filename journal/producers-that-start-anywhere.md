@@ -20,3 +20,5 @@ refuse a producer wrongly. All were found by reading.
 **Not done.** Answering UNKNOWN_PRODUCER_ID would make a forgotten producer start again at 0 under a new epoch, and close
 the gap. But then the bound on memory would refuse live producers, and each client's recovery would have to be trusted.
 The gap that remains is in [the guarantees](../docs/guarantees.md#forgotten-producers).
+
+**Later.** That gap proved worse than it looked, and [the rule has changed](delivered-but-never-stored.md).

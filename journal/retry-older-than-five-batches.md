@@ -21,3 +21,5 @@ partition meanwhile. We had taken "five" from Kafka as if it were a property of 
 
 **Limits.** If the original has expired, or lies behind more than 64 MiB of other producers' data in that partition, the
 answer is still OUT_OF_ORDER_SEQUENCE_NUMBER. `OldRetryTest` replays the sequence.
+
+**Later.** That gap proved worse than it looked, and [the rule has changed](a-stored-batch-refused-for-good.md).

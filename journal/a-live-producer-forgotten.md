@@ -1,0 +1,31 @@
+# Bug: a live producer was forgotten, and its retry was stored twice
+
+**How it showed.** A producer's answer was late while its tenant started 55 producers a second, or eight neighbours filled the journal's
+table, or its partition moved.
+
+**Cause.** An unknown producer's batch was taken for new. Live rows went before dead ones, too: a tenant with over a quarter of the table gave way
+before its neighbours' silent producers did, and a handoff made all its rows look new, and left out all but 8,192.
+
+**Fix.**
+- Silent rows go first, and a handoff carries their ages.
+- A partition notes where its evicted producers last wrote, and the range of their ids, in at most eight `ForgottenStretch`es. Stretches
+  are joined rather than dropped while a producer in them may be retrying. Rows that don't fit a handoff become stretches too.
+- A batch from an unknown producer in such a range, at sequence 0 too, waits while the leader reads those stretches (`LogSearches`). A search
+  that is unfinished after 3 s or 64 MiB answers retriably, and goes on at the retry.
+
+**Tests.** `ForgottenProducerTest`, `EvictedProducerTest` and `RetryAfterMoveTest`. The simulator checks forgotten producers like any others.
+
+**Cost.** While a table overflows, some producers' first batches wait for a search, which their tenant's `bytes-out` pays for. On a busy
+partition that can be minutes of its log. A partition that has had producers evicted takes up to 500 bytes more. Checkpoints and the
+peer port have new versions.
+
+**What is left.** If the row is evicted *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
+tells that retry from a new batch. Any number of producers can be in that state, so every way out gives up something else:
+
+| way out | why not |
+|---|---|
+| Never evict a row that may be retried | A journal could take only 14 new producers a second, and would stall the rest. |
+| Keep the messages until nobody can retry | DeleteRecords and `retention.bytes` would have to wait a quarter of an hour. |
+| Refuse whoever might have been in a deleted stretch | Honest new producers would be stuck, since ids from several nodes interleave. |
+| Compare timestamps | Clients choose them, and some stamp a retry afresh. |
+| Keep evicted rows on the disk | It would work, at the price of a second replicated store that catch-up, repair and moves all know. It wasn't built. |

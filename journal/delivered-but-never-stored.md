@@ -1,0 +1,23 @@
+# Bug: librdkafka was told "delivered" for a message that was never stored
+
+**How it showed.** A producer that had been silent on a partition for a day sent two batches. The first was refused, or waited at a
+paused leader, and the second was stored. librdkafka takes a batch's success for that of all before it, and reported both. Java retried
+the first until its delivery timeout.
+
+**Cause.** A producer that may have been forgotten could start at any sequence, unless the node *remembered* refusing an earlier batch.
+Three such memories faded after 1, 2 and 5 s, and a new leader had none. The simulator's producer resent everything in order after any
+failure, its journals never forgot anyone, and it would have stopped checking if they had.
+
+**Fix.** The rule is turned round. A batch that doesn't follow is refused, retriably, until its producer has *gone back*: on the same
+connection, in the same leader and producer epochs, it has sent a sequence no higher than its last (`Resends`). Clients send again only
+from their oldest unanswered batch, so nothing is before that one. `Resends` sees every batch, also those that the front end refuses.
+Losing its memory costs a retry. The three old memories are gone.
+
+**Tests.** `ForgottenProducerTest`, `RetryAfterMoveTest`, `ResendsTest` and `ProduceTest`. The simulator's producers now act as Java's or
+librdkafka's, and two schedules in five have room for only a few of them.
+
+**Cost.** One back-off, 100 ms by default, when a forgotten producer returns to a partition. A client that opened a new connection for
+each retry would never get through. A connection keeps up to 1,024 refusals, about 150 KB, and the tenant's quota of connections bounds that.
+
+**What failed.** With 256 refusals for a tenant, oldest out first, a producer of 300 partitions lost each before its retry came
+(`ManyForgottenProducersTest`). So a full memory keeps what it has, and a refusal makes way only after 30 s without a batch.
