@@ -63,6 +63,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     private final Map<Integer, InMemoryJournal> led = new ConcurrentHashMap<>();
     private final AtomicLong producerIds = new AtomicLong();
     private final List<HeldAppend> heldAppends = new ArrayList<>();
+    private final Set<Long> started = ConcurrentHashMap.newKeySet();
     private final AtomicLong journalOriginNanos = new AtomicLong(System.nanoTime());
     private boolean holdingAppends;
     private volatile Map<Integer, CompletableFuture<Void>> suspects = Map.of();
@@ -295,11 +296,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     /** Like the engine, it takes a partition's first batch only at sequence 0, or once its producer has gone back. */
     @Override
     public void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
-        if (Batches.baseSequence(batch) > 0
-                && wentBackInEpoch == NO_EPOCH
-                && log(topic.partitionId(partition)).nextOffset == 0) {
+        long id = topic.partitionId(partition);
+        if (Batches.baseSequence(batch) > 0 && wentBackInEpoch == NO_EPOCH && !started.contains(id)) {
             engine.execute(() -> done.accept(AppendResult.early(1)));
         } else {
+            started.add(id);
             append(topic, partition, batch, ANY_OFFSET, done);
         }
     }

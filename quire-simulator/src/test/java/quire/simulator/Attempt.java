@@ -124,6 +124,7 @@ public final class Attempt {
 
     @Override
     public String toString() {
-        return "attempt " + number + " to " + partition + " via " + via.node;
+        String sender = content.producerId() < 0 ? "" : " (producer %d, sequence %d)".formatted(content.producerId(), content.sequence());
+        return "attempt " + number + sender + " to " + partition + " via " + via.node;
     }
 }

@@ -92,7 +92,7 @@ final class IdempotentProducer {
 
     /** After accepted loss its sequences may be ahead of the journal's, and a real client would start afresh. */
     private boolean isFinished() {
-        return partition.isDeleted() || !partition.keepsPromises();
+        return partition.isDeleted() || !partition.keepsPromises() || partition.history.isDerailed(id);
     }
 
     private void sendWhatMayGo() {

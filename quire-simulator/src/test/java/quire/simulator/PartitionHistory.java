@@ -27,6 +27,7 @@ final class PartitionHistory {
     private final Map<Long, Integer> nextSequences = new HashMap<>();
     private final Set<Attempt.Content> idempotent = new HashSet<>();
     private final Map<Long, Long> latestOffsets = new HashMap<>();
+    private final Set<Long> derailed = new HashSet<>();
     private long startOffset;
     private long nextOffset;
     private long bytesEver;
@@ -89,19 +90,26 @@ final class PartitionHistory {
     private void checkSequence(Attempt attempt) {
         Attempt.Content content = attempt.content;
         long producer = content.producerId();
-        if (producer < 0) {
+        if (producer < 0 || isDerailed(producer)) {
             return;
         }
         int expected = nextSequences.getOrDefault(producer, 0);
         // The one known way to a duplicate: the journal has forgotten the producer, and all its messages are deleted.
         boolean hasLeftNoTrace = mayForgetProducers && latestOffsets.getOrDefault(producer, 0L) < startOffset;
-        if (content.sequence() != expected && !(hasLeftNoTrace && hasCommitted(content))) {
+        if (hasLeftNoTrace && hasCommitted(content)) {
+            derailed.add(producer);
+        } else if (content.sequence() != expected) {
             throw world.violation(
                     "%s was duplicated or reordered: sequence %d, not %d", attempt, content.sequence(), expected);
         }
         expectSequence(producer, content.sequence() + content.records());
         latestOffsets.put(producer, nextOffset);
         idempotent.add(content);
+    }
+
+    /** Whether it has met that duplicate. Its later batches then don't follow what the journal has. */
+    boolean isDerailed(long producerId) {
+        return derailed.contains(producerId);
     }
 
     void expectSequence(long producerId, int sequence) {
@@ -186,7 +194,7 @@ final class PartitionHistory {
         if (attempt.committed && attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed, yet answered with %s", attempt, result);
         }
-        if (result.outcome() == Outcome.ALREADY_STORED && !hasCommitted(attempt.content)) {
+        if (result.outcome() == Outcome.ALREADY_STORED && !hasCommitted(attempt.content) && !isDerailed(attempt.content.producerId())) {
             throw world.violation("%s was called a duplicate, but isn't committed", attempt);
         }
         if (result.outcome() == Outcome.OK) {

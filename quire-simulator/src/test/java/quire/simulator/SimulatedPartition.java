@@ -248,6 +248,7 @@ public final class SimulatedPartition {
         attempts.add(attempt);
         byte[] batch = attempt.toBatch();
         var arrival = connection.arrived(id, batch);
+        world.note(() -> Trace.DETAIL + attempt + " is sent, having gone back in epoch " + arrival.wentBackInEpoch());
         node.broker().produce(lastKnownTopic, index, batch, arrival.wentBackInEpoch(), result -> {
             arrival.answered(result);
             world.note(() -> Trace.DETAIL + attempt + " in journal " + journal() + ": " + result);
