@@ -124,7 +124,9 @@ public final class Attempt {
 
     @Override
     public String toString() {
-        String sender = content.producerId() < 0 ? "" : " (producer %d, sequence %d)".formatted(content.producerId(), content.sequence());
+        String sender = content.producerId() < 0
+                ? ""
+                : " (producer %d, sequence %d)".formatted(content.producerId(), content.sequence());
         return "attempt " + number + sender + " to " + partition + " via " + via.node;
     }
 }

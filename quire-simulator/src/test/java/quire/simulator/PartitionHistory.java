@@ -194,7 +194,9 @@ final class PartitionHistory {
         if (attempt.committed && attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed, yet answered with %s", attempt, result);
         }
-        if (result.outcome() == Outcome.ALREADY_STORED && !hasCommitted(attempt.content) && !isDerailed(attempt.content.producerId())) {
+        if (result.outcome() == Outcome.ALREADY_STORED
+                && !hasCommitted(attempt.content)
+                && !isDerailed(attempt.content.producerId())) {
             throw world.violation("%s was called a duplicate, but isn't committed", attempt);
         }
         if (result.outcome() == Outcome.OK) {
