@@ -8,7 +8,7 @@ With an idle journal and no controller, it never does.
 
 **Fix.** [Such a node now stands down](deposed-leader-keeps-clients.md), which unloads its shards. That takes some seconds, which start again after
 a pause, so every heartbeat is confirmed as well. The node no longer names itself as the coordinator, and closes the connection of a client that keeps
-asking for one (`Nudge`). A classic heartbeat to a shard that is loading is still told to carry on, as in Kafka, until the node stands down.
+asking for one (`Nudge`). A classic heartbeat to a shard that is loading is told to carry on, as in Kafka, but that is confirmed too.
 
 **Tests.** `DeposedCoordinatorTest` and `MinoritySplitTest`.
 

@@ -12,7 +12,8 @@ and serves again when they answer or a controller is heard. It names no leader f
 the client would otherwise ask this node again. A node that hears pings but has got none of the newer metadata for 3 s is adrift too. Fetch's own
 `LeadershipAudit` is gone.
 
-**Tests.** `MinoritySplitTest`, simulated, and `StoodDownLeaderTest`.
+**Tests.** `MinoritySplitTest`, simulated, and `StoodDownLeaderTest`. The simulator had splits, but checked only answers; it now also checks that a
+deposed leader stops serving (`DeposedLeaderWatch`). Producers that had stalled for as long as the cut lasted now stall for 5.3 s.
 
 **Cost.** While the controllers have no quorum, an idle journal exchanges four messages a second. One that has lost an in-sync member then refuses
 reads too, where it used to serve those of a consumer that retried, and its clients' connections to its leader are closed at each refusal.

@@ -6,7 +6,7 @@
 dropped before it could finish, and began again.
 
 **Fix.** Each 4 KiB that arrives earns a second back, though never in advance. A tenant's request that is too large for its share earns nothing while another such
-request waits, since that one may be another tenant's. Starting the clock again at every 64 KiB was tried first: it still cuts off a client on a link that is a little slower.
+request waits, since that one may be another tenant's. Starting the clock again at every 64 KiB would still cut off a client on a slower link. The same 64 producers now get 328 messages through.
 
 **Test.** `SlowProducerTest`.
 

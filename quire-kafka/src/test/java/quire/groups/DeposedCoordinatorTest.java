@@ -72,6 +72,22 @@ class DeposedCoordinatorTest {
     }
 
     @Test
+    void soIsAMemberWhoseShardIsLoading() {
+        groups.commit(1);
+        groups.loseLeadership();
+        groups.broker.damaged = true;
+        groups.regainLeadership();
+        var heartbeat =
+                new HeartbeatRequestData().setGroupId(GROUP).setMemberId("one").setGenerationId(1);
+        assertThat(groups.<HeartbeatResponseData>ask(heartbeat, 4).errorCode()).isZero();
+
+        cutOff();
+
+        assertThat(groups.<HeartbeatResponseData>ask(heartbeat, 4).errorCode())
+                .isEqualTo(Errors.NOT_COORDINATOR.code());
+    }
+
+    @Test
     void aNodeThatHasStoodDownDoesNotNameItselfAsTheCoordinator() {
         groups.broker.setStanding(ServingState.ADRIFT);
         groups.broker.depose(groups.journal());

@@ -7,9 +7,11 @@ import static quire.groups.GroupsFixture.eventually;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -20,16 +22,22 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.groups.api.CompleteListing;
 import quire.groups.coordinator.Shards;
+import quire.kafka.Caller;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.model.Change;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
+import quire.model.Tenant;
+import quire.model.TenantId;
 import quire.model.Topic;
 
 /** A client adds up all the nodes' listings, so a group that no node lists seems not to exist. */
 @Execution(ExecutionMode.CONCURRENT)
 class GroupListingTest {
+    private static final Tenant ACME =
+            new Tenant("acme", GroupRequests.login("acme"), Map.of()).withId(new TenantId(7, 0));
+
     private final GroupsFixture groups = GroupsFixture.inUse();
     private final InMemoryBroker broker = groups.broker;
     private final GroupsFixture other = GroupsFixture.inUse();
@@ -131,7 +139,23 @@ class GroupListingTest {
     }
 
     @Test
-    void orARefusalIfACoordinatorCannotBeConfirmed() {
+    void anotherNodeListsOnlyTheCallersGroups() {
+        Stream.of(broker, other.broker).forEach(each -> each.change(new Change.PutTenant(ACME)));
+        other.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(other.neighbour("rival")), 9);
+        giveShardToOtherNode();
+        groups.principal = Caller.tenant(
+                        "acme", ACME, broker.cluster().catalog().tenants())
+                .principal();
+        assertThat(listed()).containsExactly(GROUP);
+
+        other.broker.change(new Change.PutTenant(ACME.withId(new TenantId(8, 0))));
+        assertThat(tryList().join().errorCode())
+                .as("a later tenant has the name there")
+                .isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    @Test
+    void theJavaClientIsRefusedIfAnyCoordinatorCannotBeConfirmed() {
         groups.clientSoftware = CompleteListing.MERGING_CLIENT;
         giveShardToOtherNode();
         groups.skipped = Duration.ofDays(1);

@@ -46,6 +46,7 @@ final class GroupsFixture implements AutoCloseable {
     static final int OTHER_NODE = 2;
 
     final InMemoryBroker broker = new InMemoryBroker(9092);
+    volatile KafkaPrincipal principal = KafkaPrincipal.ANONYMOUS;
     volatile String clientSoftware = "";
     /** Added to the clock by which listings judge how long ago a shard left. */
     volatile Duration skipped = Duration.ZERO;
@@ -107,7 +108,7 @@ final class GroupsFixture implements AutoCloseable {
         RequestContext context = new RequestContext(
                 new RequestHeader(handler.key(), (short) version, "test", 1),
                 new InetSocketAddress("127.0.0.1", 1),
-                KafkaPrincipal.ANONYMOUS,
+                principal,
                 Runnable::run,
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, Runnable::run)),

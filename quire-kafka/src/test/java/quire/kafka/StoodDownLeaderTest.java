@@ -7,11 +7,15 @@ import static quire.kafka.Requests.firstError;
 import static quire.kafka.Requests.write;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +28,13 @@ import quire.model.Topic;
 class StoodDownLeaderTest {
     private static final String ORDERS = "acme.orders";
 
-    private final TestServer node = new TestServer();
+    private final TestServer node = new TestServer(
+            16 << 20,
+            ApiHandler.of(
+                    ApiKeys.FIND_COORDINATOR,
+                    FindCoordinatorRequestData.class,
+                    4096,
+                    (_, _) -> CompletableFuture.completedFuture(new FindCoordinatorResponseData())));
     private final Topic topic = node.broker.createTopic(ORDERS, 2);
     private final RawClient client = new RawClient(node.port);
 
@@ -54,6 +64,15 @@ class StoodDownLeaderTest {
         var reply = client.call(fetch(topic, 0).setMaxWaitMs(300_000), FetchResponseData.class);
 
         assertThat(firstError(reply)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        assertThat(client.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void aClientThatKeepsAskingForItsCoordinatorIsSentAway() {
+        for (int i = 0; i < 3; i++) {
+            client.call(new FindCoordinatorRequestData(), FindCoordinatorResponseData.class);
+        }
+
         assertThat(client.isClosedByServer()).isTrue();
     }
 

@@ -93,8 +93,14 @@ public final class MembershipApis {
     private CompletableFuture<HeartbeatResponseData> heartbeat(RequestContext context, HeartbeatRequestData request) {
         return coordinator
                 .ask(context.caller(), request.groupId(), turn -> turn.library().heartbeat(caller(context), request))
-                .exceptionally(failure -> new HeartbeatResponseData()
-                        .setErrorCode(unlessLoading(Errors.forException(failure).code(), Errors.NONE)));
+                .exceptionallyCompose(failure -> answerInstead(Errors.forException(failure), request.groupId())
+                        .thenApply(error -> new HeartbeatResponseData().setErrorCode(error.code())));
+    }
+
+    private CompletableFuture<Errors> answerInstead(Errors error, String groupId) {
+        return error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                ? coordinator.mayBeDeposed(groupId).thenApply(deposed -> deposed ? Errors.NOT_COORDINATOR : Errors.NONE)
+                : CompletableFuture.completedFuture(error);
     }
 
     /** Clients don't expect to hear of loading from SyncGroup or Heartbeat, and Java's would give up. */

@@ -5,6 +5,7 @@ import static quire.groups.coordinator.Futures.refuse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -132,6 +133,15 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         return shardTopic() instanceof Topic topic
                 && broker.led(topic.birthJournal(Shards.shardOf(groupId, topic))) instanceof LedJournal journal
                 && journal.isOutOfSpace();
+    }
+
+    /** For a group that isn't loaded. False if the followers confirm this node, or it has only just been elected. */
+    public CompletableFuture<Boolean> mayBeDeposed(String groupId) {
+        Topic topic = Objects.requireNonNull(shardTopic());
+        int shard = Shards.shardOf(groupId, topic);
+        return broker.led(topic.birthJournal(shard)) instanceof LedJournal journal
+                ? journal.confirm().thenApply(leads -> !leads)
+                : CompletableFuture.completedFuture(!isAssignedHere(topic, shard));
     }
 
     /** The caller's groups in these shards. It fails unless this node coordinates them all. */
