@@ -18,6 +18,9 @@ final class Operator {
     private static final int MAX_PARTITIONS = 14;
     private static final int LARGE_CALL_COMMANDS = 1500;
 
+    /** Each leaves a setting that all later commands rewrite, so the rare schedule with a thousand would run for many minutes. */
+    private static final int MAX_LARGE_CALLS = 100;
+
     /** How long a journal is seen without a leader, with every node that can be running, before loss is accepted. */
     private static final long PATIENCE = 8 * World.SECOND;
 
@@ -72,6 +75,9 @@ final class Operator {
 
     /** A call that takes several requests and commits. Whatever befalls them, its last word must be the one that stays. */
     void alterAgainAndAgain() {
+        if (calls == MAX_LARGE_CALLS) {
+            return;
+        }
         SimulatedNode node = world.oneOf(cluster.nodes());
         Topic topic = world.oneOf(cluster.partitions()).topic();
         String key = "call" + calls++;
