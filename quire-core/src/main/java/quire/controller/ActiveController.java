@@ -1,5 +1,6 @@
 package quire.controller;
 
+import quire.controller.history.CatalogRescue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -66,6 +67,7 @@ final class ActiveController {
     private final PartitionMover mover;
     private final PieceAuditor auditor;
     private final HistoryGuard history;
+    private final CatalogRescue rescue;
     private final NodeRegistrar registrar;
     private final JournalRequestQueue journalRequests = new JournalRequestQueue();
     private final ReportedFloors journalFloors = new ReportedFloors();
@@ -106,6 +108,7 @@ final class ActiveController {
         this.topicNames = new TopicNameGuard(state);
         this.adminRequests = new AdminQueue(state.catalog().tenants());
         this.history = new HistoryGuard(state, floors, term);
+        this.rescue = new CatalogRescue(state.catalog(), network);
         this.registrar = new NodeRegistrar(clusterId, history, detector, duplicates, network);
     }
 
@@ -138,6 +141,10 @@ final class ActiveController {
     }
 
     void receive(Member from, ControlMessage.ToController message) {
+        if (message instanceof ControlMessage.Recollection recollection) {
+            rescue.onRecollection(from, recollection.rows());
+            decideSoon();
+        }
         NodeInfo node = state.topology().node(from.node());
         if (node == null || !node.member().equals(from)) {
             return;
@@ -177,6 +184,7 @@ final class ActiveController {
     }
 
     void connectionRefused(int id) {
+        rescue.onGone(id);
         NodeInfo node = state.topology().node(id);
         if (node != null && node.isRunning()) {
             detector.refused(node);
@@ -190,6 +198,7 @@ final class ActiveController {
         journalRequests.tick();
         journalFloors.tick(state.topology());
         auditor.tick();
+        rescue.tick();
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
@@ -228,18 +237,24 @@ final class ActiveController {
             return;
         }
         decisionDue = false;
-        if (history.awaitsLaterTerm()) {
-            quorum.skipTo(state.lineage().era().term());
-            return;
-        }
         PendingCommit pending = new PendingCommit(state.topology());
         if (state.clusterId() == 0) {
             pending.add(new Change.Founded(clusterId));
         }
         if (history.isEraDue()) {
-            history.beginEra(pending);
-
+            if (rescue.hasHeard(history.objections())) {
+                history.beginEra(pending);
+                rescue.amend(pending);
+                commit(pending.changes(), List.of());
+            }
+            return;
+        }
+        if (rescue.amend(pending)) {
             commit(pending.changes(), List.of());
+            return;
+        }
+        if (history.awaitsLaterTerm()) {
+            quorum.skipTo(state.lineage().era().term());
             return;
         }
         List<NodeHello> objections = history.objections();

@@ -168,6 +168,21 @@ public final class CatalogImage {
                 digest(digests));
     }
 
+    /** The topics and tenants on the shelves that the holder of these digests lacks, but for any shelf that is unreadable. */
+    public Rows rowsBeyond(List<byte[]> theirs) {
+        Rows rows = Rows.toFill();
+        for (byte[] shelf : beyond(theirs).shelves().subList(0, TOPIC_SHELVES)) {
+            try {
+                Rows shelved = shelf.length == 0 ? Rows.NONE : new ByteReader(shelf).struct(Rows::read);
+                rows.topics().addAll(shelved.topics());
+                rows.tenants().addAll(shelved.tenants());
+            } catch (MalformedException _) {
+                // Another node's copy may be whole.
+            }
+        }
+        return rows;
+    }
+
     /** The other image's rows; empty if the difference wasn't taken against this image. */
     public Optional<Rows> rowsWith(Difference difference) {
         List<byte[]> merged = new ArrayList<>(shelves);

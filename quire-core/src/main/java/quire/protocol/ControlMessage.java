@@ -130,6 +130,17 @@ public sealed interface ControlMessage extends Message {
     /** The answer to a {@link Canvass}. */
     record Reach(List<Member> present) implements ToController {}
 
+    /** From a controller that is about to accept a loss, to a node that knew more, with the digests of its own catalog. */
+    record Recall(List<byte[]> digests) implements ControlMessage {}
+
+    /** The answer to a {@link Recall}: the topics and tenants on the shelves that differ. */
+    record Recollection(CatalogImage.Rows rows) implements ToController {
+        @Override
+        public Lane lane() {
+            return Lane.BULK;
+        }
+    }
+
     /** Lets a node find out whether it hears anybody, when it hears no controller, or a peer whose connection broke. */
     record Knock(boolean answer) implements ControlMessage {}
 }

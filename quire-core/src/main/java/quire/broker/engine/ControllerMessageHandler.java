@@ -46,6 +46,7 @@ final class ControllerMessageHandler {
         switch (message) {
             case ControlMessage.Ping ping -> onPing(from.node(), ping, space);
             case ControlMessage.Roll _ -> network.send(from.node(), new ControlMessage.Present());
+            case ControlMessage.Recall recall -> feed.onRecall(from.node(), recall.digests());
             case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
             case ControlMessage.Rejection rejection -> notices.onRejection(rejection);
             case ControlMessage.IdClaimed claim -> onIdClaimed(from.node(), claim);

@@ -1,5 +1,6 @@
 package quire.broker.metadata;
 
+import quire.protocol.ControlMessage.Recollection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,9 +41,14 @@ public final class MetadataFeed {
     private final Runnable onAdvance;
     private final Set<Integer> foreignVoters = new HashSet<>();
     private final LocalHistory history;
-    /** What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. */
+    /**
+     * What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. It is kept, here
+     * and on the disk, until this node is registered, since the controllers may turn out to have less.
+     */
     private CatalogImage saved;
 
+    private boolean hasBeenRegistered;
+    private boolean isRecalling;
     private long tick;
     private long pullAgainTick;
     private int pulledFrom;
@@ -85,7 +91,9 @@ public final class MetadataFeed {
     }
 
     public void tick() {
-        cache.tick();
+        if (hasBeenRegistered) {
+            cache.tick();
+        }
         if (cluster.version() >= controllersVersion) {
             lastProgressTick = tick;
         }
@@ -161,6 +169,22 @@ public final class MetadataFeed {
         }
     }
 
+    /** Off the engine, since it visits every topic. */
+    public void onRecall(int controller, List<byte[]> digests) {
+        if (isRecalling) {
+            return;
+        }
+        isRecalling = true;
+        Optional<CatalogImage> onDisk = hasBeenRegistered ? Optional.empty() : Optional.of(saved);
+        host.maintenance().execute(() -> {
+            CatalogImage.Rows rows = onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog())).rowsBeyond(digests);
+            host.engine().execute(() -> {
+                isRecalling = false;
+                messenger.send(controller, new Recollection(rows));
+            });
+        });
+    }
+
     public void onCommit(int from, byte[] changeSet) {
         // Commits are pushed unasked, so one may be from another cluster's controller that knew a node at this address.
         if (from == messenger.controller() && cluster.version() > 0) {
@@ -176,7 +200,6 @@ public final class MetadataFeed {
         telemetry.metadataBytes += outset.outline().length + outset.rows().bytes();
         Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
         if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
-            saved = CatalogImage.EMPTY;
             if (outset.rows().isEmpty()) {
                 cache.markSaved();
             }
@@ -212,6 +235,8 @@ public final class MetadataFeed {
             store.joinCluster(cluster.clusterId());
         }
         if (isRegistered()) {
+            hasBeenRegistered = true;
+            saved = CatalogImage.EMPTY;
             history.advanced();
         }
         onAdvance.run();

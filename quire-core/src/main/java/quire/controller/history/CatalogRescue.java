@@ -1,0 +1,168 @@
+package quire.controller.history;
+
+import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.controller.commit.PendingCommit;
+import quire.model.Catalog;
+import quire.model.CatalogImage;
+import quire.model.Change;
+import quire.model.Member;
+import quire.model.Network;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.Ticks;
+import quire.model.Topic;
+import quire.protocol.ControlMessage;
+
+/**
+ * Keeps old metadata from deleting messages or letting anybody back in. Before an era begins, it asks the nodes that knew the
+ * lost history for their catalogs, and takes from them whatever is the safer choice. It takes nothing else, since a node's
+ * copy may be older than the controllers' in places, or from another fork.
+ */
+public final class CatalogRescue {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogRescue.class);
+    private static final int ASK_TICKS = 2 * Ticks.PER_SECOND;
+    private static final int PATIENCE_TICKS = 10 * Ticks.PER_SECOND;
+    private static final int BYTES_PER_COMMIT = 1 << 20;
+
+    private final Catalog catalog;
+    private final Network network;
+    private final Set<Integer> asked = new TreeSet<>();
+    private final Set<Integer> awaited = new TreeSet<>();
+    private final Map<Long, Topic> topics = new TreeMap<>();
+    private final Map<String, Tenant> tenants = new TreeMap<>();
+    private List<byte[]> digests = List.of();
+    private int ticksWaited;
+
+    public CatalogRescue(Catalog catalog, Network network) {
+        this.catalog = catalog;
+        this.network = network;
+    }
+
+    /** Asks those that are yet to be asked. Returns whether all have answered, or have had their time. */
+    public boolean hasHeard(List<NodeHello> witnesses) {
+        if (catalog.topics().isEmpty() && catalog.tenants().rows().isEmpty()) {
+            return true;
+        }
+        for (NodeHello witness : witnesses) {
+            if (asked.isEmpty()) {
+                digests = CatalogImage.of(catalog).digests();
+            }
+            if (asked.add(witness.member().node())) {
+                awaited.add(witness.member().node());
+                network.send(witness.member().node(), new ControlMessage.Recall(digests));
+            }
+        }
+        return awaited.isEmpty();
+    }
+
+    public void tick() {
+        if (awaited.isEmpty()) {
+            return;
+        }
+        if (++ticksWaited >= PATIENCE_TICKS) {
+            LOG.warn("Going on without what nodes {} knew of revoked logins and raised retention", awaited);
+            awaited.clear();
+        } else if (ticksWaited % ASK_TICKS == 0) {
+            awaited.forEach(node -> network.send(node, new ControlMessage.Recall(digests)));
+        }
+    }
+
+    /** Nothing listens at the node's address. */
+    public void onGone(int node) {
+        awaited.remove(node);
+    }
+
+    public void onRecollection(Member from, CatalogImage.Rows rows) {
+        if (awaited.remove(from.node())) {
+            rows.topics().forEach(this::takeFrom);
+            // The default cap first, since the others are compared with it.
+            rows.tenants().stream().filter(row -> row.name().equals(Tenant.DEFAULTS)).forEach(this::takeFrom);
+            rows.tenants().forEach(this::takeFrom);
+        }
+    }
+
+    private void takeFrom(Topic theirs) {
+        if (!(catalog.topic(theirs.id()) instanceof Topic committed)) {
+            return;
+        }
+        Topic ours = topics.getOrDefault(committed.number(), committed);
+        Map<String, String> settings = new HashMap<>(ours.settings());
+        if (keepsMore(theirs.retentionMillis(), ours.retentionMillis())) {
+            settings.put(Topic.RETENTION_MS, Long.toString(theirs.retentionMillis()));
+        }
+        if (keepsMore(theirs.retentionBytes(), ours.retentionBytes())) {
+            settings.put(Topic.RETENTION_BYTES, Long.toString(theirs.retentionBytes()));
+        }
+        if (!settings.equals(ours.settings())) {
+            LOG.info("Topic {} keeps the longer retention that it had in the lost metadata", ours);
+            topics.put(ours.number(), ours.withSettings(settings));
+        }
+    }
+
+    private static boolean keepsMore(long limit, long than) {
+        return than >= 0 && (limit < 0 || limit > than);
+    }
+
+    private void takeFrom(Tenant theirs) {
+        String name = theirs.name();
+        Tenant ours = tenants.getOrDefault(name, catalog.tenants().named(name));
+        if (ours == null && !hasAdoptedTopics(theirs)) {
+            return;
+        }
+        // A forgotten tenant keeps its id, which its groups' offsets are stamped with.
+        Tenant safer = ours != null ? ours : new Tenant(name, List.of(), Map.of()).withId(theirs.id());
+        for (var login : safer.logins()) {
+            if (!theirs.logins().contains(login)) {
+                LOG.warn("Login {} stays revoked, since the lost metadata had revoked or changed it", login);
+                safer = safer.without(login.name());
+            }
+        }
+        if (!theirs.deleted()) {
+            safer = withLongerCap(safer, theirs).withSuspension(safer.suspended() || theirs.suspended());
+        }
+        if (!safer.equals(ours)) {
+            tenants.put(name, safer);
+        }
+    }
+
+    private boolean hasAdoptedTopics(Tenant theirs) {
+        return !theirs.deleted()
+                && theirs.id().owns(catalog.tenants().idOf(theirs.name()).value())
+                && !catalog.topicsOf(theirs.name()).isEmpty();
+    }
+
+    private Tenant withLongerCap(Tenant ours, Tenant theirs) {
+        Tenant defaults = tenants.getOrDefault(Tenant.DEFAULTS, catalog.tenants().named(Tenant.DEFAULTS));
+        long fallback = defaults == null || ours.name().equals(Tenant.DEFAULTS) ? Quota.UNLIMITED : capOf(defaults, Quota.UNLIMITED);
+        if (capOf(theirs, fallback) <= capOf(ours, fallback)) {
+            return ours;
+        }
+        Map<Quota, Long> quotas = new HashMap<>(ours.quotas());
+        quotas.compute(Quota.RETENTION_MS, (cap, _) -> theirs.quotas().get(cap));
+        return ours.withQuotas(quotas);
+    }
+
+    private static long capOf(Tenant tenant, long fallback) {
+        return tenant.quotas().getOrDefault(Quota.RETENTION_MS, fallback);
+    }
+
+    /** Adds as much as fits of what isn't committed yet, and returns whether there was any. Nothing else may be decided until then. */
+    public boolean amend(PendingCommit pending) {
+        tenants.values().removeIf(row -> row.equals(catalog.tenants().named(row.name())));
+        topics.values().removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed) || committed.settings().equals(row.settings()));
+        Stream.<Change>concat(tenants.values().stream().map(Change.PutTenant::new), topics.values().stream().map(Change.PutTopic::new))
+                .takeWhile(_ -> pending.addedBytes() < BYTES_PER_COMMIT)
+                .forEachOrdered(pending::add);
+        asked.clear();
+        ticksWaited = 0;
+        return !tenants.isEmpty() || !topics.isEmpty();
+    }
+}

@@ -1,0 +1,148 @@
+package quire.simulator.scenarios;
+
+import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.AdminCommand;
+import quire.model.AdminResult;
+import quire.model.Login;
+import quire.model.Quota;
+import quire.model.Tenant;
+import quire.model.TenantCommand;
+import quire.model.TenantId;
+import quire.model.Tenants;
+import quire.model.Topic;
+import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNode;
+import quire.simulator.SimulatedPartition;
+
+/** The controllers go back to a backup, and the operator accepts the loss of the changes to topics and tenants since. */
+class OldCatalogTest {
+    private static final Login OLD = new Login("acme", "old");
+    private static final Login SPARE = new Login("acme.spare", "spare");
+
+    enum Loss {
+        WHILE_NODES_RUN,
+        WITH_ALL_NODES_RESTARTED,
+        KNOWN_TO_THE_QUORUM
+    }
+
+    private final SimulatedCluster cluster = SimulatedCluster.withNodes(5).start();
+
+    @ParameterizedTest
+    @EnumSource
+    void aRetentionThatWasRaisedStaysRaised(Loss loss) {
+        SimulatedPartition byTopic = cluster.createTopic("orders", 1, Map.of(Topic.RETENTION_MS, "20000")).getFirst();
+        SimulatedPartition byCap = cluster.createPartition("acme.orders");
+        order(new TenantCommand.SetQuotas("acme", Map.of(Quota.RETENTION_MS, 20_000L)));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new AdminCommand.ConfigureTopic(byTopic.topic().number(), Map.of(Topic.RETENTION_MS, "-1"), List.of()));
+        order(new TenantCommand.SetQuotas("acme", Map.of(Quota.RETENTION_MS, -1L)));
+        byTopic.produce("paid").awaitAcknowledged();
+        byCap.produce("paid").awaitAcknowledged();
+        cluster.runFor(ofSeconds(30));
+
+        suffer(loss, rollBack);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(byTopic.consumeAll()).containsExactly("paid");
+        assertThat(byCap.consumeAll()).containsExactly("paid");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void loginsThatWereRevokedChangedOrSuspendedStayOut(Loss loss) {
+        cluster.createPartition("acme.orders");
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD, SPARE), Map.of()), 100));
+        List<String> others = List.of("changed", "suspended", "deleted");
+        others.forEach(name -> order(new TenantCommand.Create(new Tenant(name, List.of(new Login(name, "old")), Map.of()), 200)));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Revoke(OLD.name()));
+        order(new TenantCommand.PutLogin(new Login("changed", "new")));
+        order(new TenantCommand.SetSuspended("suspended", true));
+        order(new TenantCommand.Delete("deleted", true));
+        cluster.runFor(ofSeconds(5));
+
+        suffer(loss, rollBack);
+
+        assertThat(requireNonNull(tenants().named("acme")).logins()).containsExactly(SPARE);
+        assertThat(tenants().login("changed")).isNull();
+        assertThat(tenants().isSuspended("suspended")).isTrue();
+        assertThat(tenants().login("deleted")).isNull();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aForgottenTenantStillOwnsTheOffsetsThatItCommitted(Loss loss) {
+        cluster.createPartition("acme.orders");
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        long stamp = tenants().idOf("acme").value();
+        cluster.runFor(ofSeconds(5));
+
+        suffer(loss, rollBack);
+
+        assertThat(tenants().idOf("acme")).matches(id -> id.owns(stamp) && id.owns(TenantId.FIRST.value()));
+    }
+
+    @Test
+    @ExpectedToFail("No node has saved the change yet, so nothing that is left tells of it")
+    void aLoginThatWasRevokedJustBeforeEveryNodeStoppedStaysOut() {
+        cluster.createPartition("acme.orders");
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        cluster.runFor(ofSeconds(5));
+        order(new TenantCommand.Revoke(OLD.name()));
+        cluster.runFor(ofSeconds(1));
+
+        suffer(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
+
+        assertThat(tenants().login(OLD.name())).isNull();
+    }
+
+    @Test
+    @ExpectedToFail("A forgotten topic is taken for a deleted one")
+    void aForgottenTopicsMessagesAreLeftOnSomeDisk() {
+        cluster.createTopic("kept", 5, Map.of());
+        Runnable rollBack = cluster.backUpControllers();
+        cluster.createPartition("forgotten").produce("irreplaceable").awaitAcknowledged();
+        cluster.runFor(ofSeconds(5));
+
+        suffer(Loss.WHILE_NODES_RUN, rollBack);
+        cluster.runFor(ofSeconds(600));
+
+        assertThat(cluster.nodes()).anyMatch(node -> !node.filesHolding("irreplaceable").isEmpty());
+    }
+
+    private void order(AdminCommand command) {
+        assertThat(cluster.administer(command)).matches(AdminResult::isOk);
+    }
+
+    private Tenants tenants() {
+        return cluster.activeController().broker().cluster().catalog().tenants();
+    }
+
+    private void suffer(Loss loss, Runnable rollBack) {
+        if (loss == Loss.WITH_ALL_NODES_RESTARTED) {
+            cluster.nodes().forEach(SimulatedNode::kill);
+        }
+        rollBack.run();
+        if (loss == Loss.KNOWN_TO_THE_QUORUM) {
+            cluster.acceptLossInQuorum();
+        } else {
+            cluster.heal();
+            cluster.runFor(ofSeconds(10));
+            cluster.acceptLossAtController();
+        }
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        cluster.healAndSettle();
+    }
+}
