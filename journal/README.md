@@ -204,3 +204,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [early-is-not-out-of-order](early-is-not-out-of-order.md): an answer that made librdkafka duplicate or stop
 - [a-live-producer-forgotten](a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
 - [a-stored-batch-refused-for-good](a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
+- [what-an-old-catalog-undid](what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords

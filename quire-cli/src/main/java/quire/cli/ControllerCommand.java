@@ -81,10 +81,11 @@ final class ControllerCommand {
             System.err.println(table(voters) + "\n");
             System.err.println("""
                     WARNING: the cluster goes back to the latest metadata among the running controllers. Of all that was done since:
-                      - Topics and partitions that were added are forgotten, and THEIR MESSAGES ARE DELETED from every node.
-                        If no controller has any metadata, that is every message.
+                      - Topics and partitions that were added are forgotten, and THEIR MESSAGES ARE DELETED from the journals,
+                        once a node has set them aside in given-up files. If no controller has any metadata, that is every message.
                       - Topics that were deleted come back, empty or with part of their messages, as do deleted tenants.
-                      - Revoked passwords work again. Quotas and settings go back, and a shorter retention deletes messages.
+                      - Quotas and settings go back, and new passwords are forgotten. Revoked passwords work again, and a shorter
+                        retention deletes messages, unless a node that is running now knows of the change.
                       - Journals that have already gone on without some nodes give up what only those nodes hold.
                       - Journals that were added are forgotten. A partition that moved there loses what it wrote there, and if
                         it has moved on since, all its earlier messages too.

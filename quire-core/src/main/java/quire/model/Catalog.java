@@ -37,6 +37,7 @@ public final class Catalog {
     private final Int2ObjectMap<LongSet> movedInto = new Int2ObjectOpenHashMap<>();
     private volatile Routes routes = Routes.NONE;
     private volatile long nextTopicNumber = 1;
+    private volatile List<Lineage.Skip> skips = List.of();
     private volatile int partitionCount;
     private volatile long firstProducerIdAfterRebirths;
     private long revision;
@@ -125,6 +126,16 @@ public final class Catalog {
     /** True only if this copy has seen the topic's deletion; mere absence from a stale copy is not enough. */
     public boolean isDeleted(long topicNumber) {
         return topicNumber < nextTopicNumber && topic(topicNumber) == null;
+    }
+
+    /** Whether such a topic was never deleted, but made in a history that the controllers have lost. */
+    public boolean isForgotten(long topicNumber) {
+        return skips.stream().anyMatch(skip -> skip.from() <= topicNumber && topicNumber < skip.to());
+    }
+
+    /** Before the next number passes them, so that no reader takes one for a deleted topic's. */
+    void noteSkips(List<Lineage.Skip> all) {
+        skips = all;
     }
 
     /** Rises with each deletion of a topic, and with each loss of metadata, which forgets some. For the writing thread only. */

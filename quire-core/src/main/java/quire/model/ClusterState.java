@@ -110,6 +110,7 @@ public final class ClusterState {
                 case Change.BeginTenure begun -> {
                     lineage = lineage.with(new Lineage.Tenure(begun.id(), set.version()))
                             .with(new Lineage.Skip(catalog.nextTopicNumber(), begun.nextTopicNumber()));
+                    catalog.noteSkips(lineage.everSkipped());
                     catalog.skipNumbersBelow(begun.nextTopicNumber());
                     nextProducerId = begun.nextProducerId();
                 }
@@ -232,6 +233,7 @@ public final class ClusterState {
             return false;
         }
         lineage = newLineage;
+        catalog.noteSkips(lineage.everSkipped());
         clusterId = in.int64();
         nextProducerId = in.int64();
         var nodes = new TreeMap<Integer, NodeInfo>();

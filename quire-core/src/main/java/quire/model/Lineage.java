@@ -9,9 +9,10 @@ import java.util.stream.Stream;
  *
  * @param tenures the latest ones, oldest first
  * @param skipped the topic numbers that tenures have left out since the era began
+ * @param givenUp those that they had left out before, which only forgotten topics can have
  */
-public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped) {
-    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of()), List.of(), List.of());
+public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Skip> givenUp) {
+    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of()), List.of(), List.of(), List.of());
     private static final int TENURES_KEPT = 256;
 
     /**
@@ -86,7 +87,8 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped) {
         return new Lineage(
                 era,
                 Stream.concat(tenures.stream().skip(forgotten), Stream.of(next)).toList(),
-                skipped);
+                skipped,
+                givenUp);
     }
 
     /** Skips with no topic between them become one. */
@@ -97,18 +99,22 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped) {
         List<Skip> all = new ArrayList<>(skipped);
         boolean adjoins = !all.isEmpty() && all.getLast().to() == next.from();
         all.add(new Skip(adjoins ? all.removeLast().from() : next.from(), next.to()));
-        return new Lineage(era, tenures, List.copyOf(all));
+        return new Lineage(era, tenures, List.copyOf(all), givenUp);
     }
 
     Lineage with(Era next) {
-        return new Lineage(next, tenures, List.of());
+        return new Lineage(next, tenures, List.of(), everSkipped());
+    }
+
+    List<Skip> everSkipped() {
+        return Stream.concat(givenUp.stream(), skipped.stream()).toList();
     }
 
     void write(ByteWriter out) {
-        out.struct(era, Era::write).structs(tenures, Tenure::write).structs(skipped, Skip::write);
+        out.struct(era, Era::write).structs(tenures, Tenure::write).structs(skipped, Skip::write).structs(givenUp, Skip::write);
     }
 
     static Lineage read(ByteReader in) {
-        return new Lineage(in.struct(Era::read), in.structs(Tenure::read), in.structs(Skip::read));
+        return new Lineage(in.struct(Era::read), in.structs(Tenure::read), in.structs(Skip::read), in.structs(Skip::read));
     }
 }

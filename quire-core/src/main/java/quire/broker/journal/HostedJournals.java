@@ -232,7 +232,8 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     }
 
     private boolean isOfDeletedTopic(long pieceId) {
-        return catalog.isDeleted(Topic.numberOf(pieceId));
+        long number = Topic.numberOf(pieceId);
+        return catalog.isDeleted(number) && !catalog.isForgotten(number);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package quire.broker.retention;
 
+import quire.model.OffsetRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class Retention {
     private final Replica replica;
     private final Catalog catalog;
     private final Network network;
+    private final Salvage salvage;
     private final LimitCheck limitCheck;
     private final ProducerExpiry producerExpiry;
     private final Executor maintenance;
@@ -57,6 +59,7 @@ public final class Retention {
         this.replica = journal.replica();
         this.catalog = catalog;
         this.network = network;
+        this.salvage = salvage;
         this.limitCheck = limitCheck;
         this.producerExpiry = producerExpiry;
         this.maintenance = maintenance;
@@ -107,7 +110,7 @@ public final class Retention {
         var earlier = new HistoryTrimBatch(journal);
         for (Partition partition : due) {
             if (!(catalog.topicOfPartition(partition.id()) instanceof Topic topic)) {
-                if (schedule.isGone(partition)) {
+                if (schedule.isGone(partition) && mayDelete(partition)) {
                     deleted.add(partition.id());
                 }
                 continue;
@@ -133,6 +136,12 @@ public final class Retention {
         } else {
             commitEarlyTrims(log);
         }
+    }
+
+    /** Nobody asked for a forgotten topic to be deleted, so it is set aside first. It stays due until then. */
+    private boolean mayDelete(Partition gone) {
+        return !catalog.isForgotten(Topic.numberOf(gone.id()))
+                || salvage.isSetAside(journal.id(), new OffsetRange(gone.id(), 0, Long.MAX_VALUE));
     }
 
     /** Only after accepted loss: the entries that trimmed these are gone, but so are the batches. */

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,18 +108,21 @@ class OldCatalogTest {
         assertThat(tenants().login(OLD.name())).isNull();
     }
 
-    @Test
-    @ExpectedToFail("A forgotten topic is taken for a deleted one")
-    void aForgottenTopicsMessagesAreLeftOnSomeDisk() {
-        cluster.createTopic("kept", 5, Map.of());
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aForgottenTopicsMessagesAreSetAside(boolean isItsJournalKnown) {
+        if (isItsJournalKnown) {
+            cluster.createTopic("kept", 5, Map.of());
+        }
         Runnable rollBack = cluster.backUpControllers();
         cluster.createPartition("forgotten").produce("irreplaceable").awaitAcknowledged();
         cluster.runFor(ofSeconds(5));
 
         suffer(Loss.WHILE_NODES_RUN, rollBack);
-        cluster.runFor(ofSeconds(600));
+        cluster.runFor(ofSeconds(200));
 
-        assertThat(cluster.nodes()).anyMatch(node -> !node.filesHolding("irreplaceable").isEmpty());
+        assertThat(cluster.nodes().stream().flatMap(node -> node.filesHolding("irreplaceable").stream()))
+                .anyMatch(file -> file.startsWith("given-up-"));
     }
 
     private void order(AdminCommand command) {

@@ -1,0 +1,24 @@
+# Bug: accepting lost metadata undid more than it had to
+
+**Seen.** After `controller accept-loss`, topics made since the backup were erased, though whole on the nodes. An old, shorter retention
+deleted messages at once, revoked passwords worked again, and a forgotten tenant's id no longer owned its groups' offsets.
+
+**Cause.** The old catalog was taken at its word, and a topic that it didn't know was taken for a deleted one.
+
+**Fix.** Before the era begins, the controller asks the nodes that knew more for the rows of their catalogs that differ, from memory or from
+the saved image (`CatalogRescue`). It takes only the safer choice: the longer retention, the login that is gone, the suspension, and the id of a tenant
+that has topics. So a copy that is old, damaged or from another fork can't delete anything or let anybody in. A topic number that some tenure skipped
+belongs to a forgotten topic, whose partitions are set aside before they are deleted.
+
+**Not taken.** Locking every login and stopping retention until an operator confirms needs no witness. But it shuts out all tenants and fills
+the disks after every loss, to cover a change of the last seconds. So that case stays, as a known issue: nodes save their catalogs 2 s after the
+last change, and the controllers confirm a change without waiting for that.
+
+**No bug.** A node that hears no controller goes on accepting a revoked login. It can't tell that from there being no controller at all, when
+nothing can have been revoked and its journals must keep serving.
+
+**Tests.** `OldCatalogTest`.
+
+**Cost.** Two kinds of message and a field in the metadata. Accepting waits up to 10 s for a witness that is silent. A login that is newer than
+a witness's saved image is revoked needlessly. Forgotten topics take disk space until an operator deletes their files, even one whose
+deletion was lost before it had finished.
