@@ -9,7 +9,8 @@ checked, or when the leader's report is over 3 s late. Besides, each voter forgo
 decide before it heard the witness again.
 
 **Fix.** The command says "no loss" only once a controller has confirmed the asked node's metadata, and otherwise waits up to 30 s for a
-verdict. Voters keep the hellos that tell of more than they have.
+verdict. It tells the controller that asks for an operator, and not the first that can't vote, which may only be catching up.
+Voters keep the hellos that tell of more than they have.
 
 **Test.** `AcceptLossTest`.
 

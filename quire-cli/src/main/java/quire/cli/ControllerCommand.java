@@ -21,6 +21,10 @@ import quire.quorum.QuorumStatus;
 final class ControllerCommand {
     /** @param status null if it didn't answer */
     record Voter(int node, String address, @Nullable QuorumStatus status) {
+        boolean needsOperator() {
+            return status != null && status.needsOperator();
+        }
+
         static List<Voter> of(ClusterReport cluster) {
             return cluster.nodes().stream()
                     .filter(ClusterReport.Node::controller)
@@ -101,8 +105,9 @@ final class ControllerCommand {
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
-            // It passes the decision on to the others that wait.
-            api.of(Bootstrap.parse(waiting.getFirst().address())).acceptControllerLoss();
+            // It passes the decision on to the others that wait. But one that is only catching up can't tell a halted leader.
+            Voter first = waiting.stream().filter(Voter::needsOperator).findFirst().orElse(waiting.getFirst());
+            api.of(Bootstrap.parse(first.address())).acceptControllerLoss();
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(
                     Map.of("nodes", told, "lossAccepted", true),
@@ -131,8 +136,7 @@ final class ControllerCommand {
                 throw new CommandFailure("only %d of %d controllers run; start %d, with empty disks if need be"
                         .formatted(running, voters.size(), majority));
             }
-            boolean hasGoneBack = waiting.stream()
-                    .anyMatch(voter -> voter.status() != null && voter.status().needsOperator());
+            boolean hasGoneBack = waiting.stream().anyMatch(Voter::needsOperator);
             if (running - waiting.size() >= majority && !hasGoneBack) {
                 throw new CommandFailure("a majority of the controllers may vote, so there is no loss to accept");
             }

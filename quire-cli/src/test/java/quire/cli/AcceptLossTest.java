@@ -26,6 +26,7 @@ class AcceptLossTest {
     private final AtomicInteger reports = new AtomicInteger();
     private final AtomicInteger orders = new AtomicInteger();
     private volatile boolean hasGoneBack;
+    private volatile boolean isFirstCatchingUp;
 
     AcceptLossTest() throws IOException {
         node.createContext("/", this::answer);
@@ -40,6 +41,15 @@ class AcceptLossTest {
     @Test
     void itWaitsForTheNextLeaderToFindTheLoss() {
         hasGoneBack = true;
+
+        assertThat(acceptLoss()).isZero();
+        assertThat(orders).hasValue(1);
+    }
+
+    @Test
+    void itTellsTheHaltedLeaderAndNotAVoterThatIsCatchingUp() {
+        hasGoneBack = true;
+        isFirstCatchingUp = true;
 
         assertThat(acceptLoss()).isZero();
         assertThat(orders).hasValue(1);
@@ -62,7 +72,7 @@ class AcceptLossTest {
         boolean isDecided = exchange.getRequestURI().getPath().equals("/api/cluster")
                 && reports.incrementAndGet() > REPORTS_BEFORE_THE_VERDICT;
         List<?> nodes = IntStream.rangeClosed(1, 3)
-                .mapToObj(id -> controller(id, isDecided && hasGoneBack && id == 1))
+                .mapToObj(id -> controller(id, isDecided && hasGoneBack && id == 2))
                 .toList();
         byte[] body =
                 new ObjectMapper().writeValueAsBytes(Map.of("current", isDecided && !hasGoneBack, "nodes", nodes));
@@ -73,7 +83,10 @@ class AcceptLossTest {
     }
 
     private Map<String, ?> controller(int id, boolean isHalted) {
-        var status = new QuorumStatus(true, "", 1, 2, 3, Map.of());
+        var status = new QuorumStatus(true, "", 2, 2, 3, Map.of());
+        if (id == 1 && isFirstCatchingUp) {
+            return Map.of("id", id, "address", "127.0.0.1:1", "controller", true, "report", Map.of("quorum", status.heldUpBy("catching up")));
+        }
         return Map.of(
                 "id",
                 id,
