@@ -105,8 +105,10 @@ final class ControllerCommand {
             if (!confirmed) {
                 throw new CommandFailure("nothing was done; add --yes to accept the loss");
             }
-            // It passes the decision on to the others that wait. But one that is only catching up can't tell a halted leader.
-            Voter first = waiting.stream().filter(Voter::needsOperator).findFirst().orElse(waiting.getFirst());
+            // It passes the decision on to the others that wait. But one that is only catching up can't tell a halted
+            // leader.
+            Voter first =
+                    waiting.stream().filter(Voter::needsOperator).findFirst().orElse(waiting.getFirst());
             api.of(Bootstrap.parse(first.address())).acceptControllerLoss();
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(

@@ -85,7 +85,15 @@ class AcceptLossTest {
     private Map<String, ?> controller(int id, boolean isHalted) {
         var status = new QuorumStatus(true, "", 2, 2, 3, Map.of());
         if (id == 1 && isFirstCatchingUp) {
-            return Map.of("id", id, "address", "127.0.0.1:1", "controller", true, "report", Map.of("quorum", status.heldUpBy("catching up")));
+            return Map.of(
+                    "id",
+                    id,
+                    "address",
+                    "127.0.0.1:1",
+                    "controller",
+                    true,
+                    "report",
+                    Map.of("quorum", status.heldUpBy("catching up")));
         }
         return Map.of(
                 "id",

@@ -1,6 +1,5 @@
 package quire.controller;
 
-import quire.controller.history.CatalogRescue;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -13,6 +12,7 @@ import quire.controller.commit.Quorum;
 import quire.controller.election.JournalRequestQueue;
 import quire.controller.election.LeaderElector;
 import quire.controller.election.ReportedFloors;
+import quire.controller.history.CatalogRescue;
 import quire.controller.history.HistoryGuard;
 import quire.controller.history.IdFloors;
 import quire.controller.history.NodeHello;

@@ -111,10 +111,14 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
     }
 
     void write(ByteWriter out) {
-        out.struct(era, Era::write).structs(tenures, Tenure::write).structs(skipped, Skip::write).structs(givenUp, Skip::write);
+        out.struct(era, Era::write)
+                .structs(tenures, Tenure::write)
+                .structs(skipped, Skip::write)
+                .structs(givenUp, Skip::write);
     }
 
     static Lineage read(ByteReader in) {
-        return new Lineage(in.struct(Era::read), in.structs(Tenure::read), in.structs(Skip::read), in.structs(Skip::read));
+        return new Lineage(
+                in.struct(Era::read), in.structs(Tenure::read), in.structs(Skip::read), in.structs(Skip::read));
     }
 }

@@ -1,7 +1,5 @@
 package quire.protocol;
 
-import quire.protocol.ControlMessage.Recollection;
-import quire.protocol.ControlMessage.Recall;
 import quire.model.Address;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -40,6 +38,8 @@ import quire.protocol.ControlMessage.Present;
 import quire.protocol.ControlMessage.Pull;
 import quire.protocol.ControlMessage.Reach;
 import quire.protocol.ControlMessage.ReadyToMove;
+import quire.protocol.ControlMessage.Recall;
+import quire.protocol.ControlMessage.Recollection;
 import quire.protocol.ControlMessage.Rejection;
 import quire.protocol.ControlMessage.Roll;
 import quire.protocol.ControlMessage.Yield;
@@ -301,8 +301,16 @@ public final class Messages {
                     Reach.class,
                     (m, out) -> out.structs(m.present(), Member::write),
                     in -> new Reach(in.structs(Member::read)))
-            .add(60, Recall.class, (m, out) -> out.list(m.digests(), (item, o) -> o.bytes(item)), in -> new Recall(in.list(ByteReader::bytes)))
-            .add(61, Recollection.class, (m, out) -> out.struct(m.rows(), CatalogImage.Rows::write), in -> new Recollection(in.struct(CatalogImage.Rows::read)))
+            .add(
+                    60,
+                    Recall.class,
+                    (m, out) -> out.list(m.digests(), (item, o) -> o.bytes(item)),
+                    in -> new Recall(in.list(ByteReader::bytes)))
+            .add(
+                    61,
+                    Recollection.class,
+                    (m, out) -> out.struct(m.rows(), CatalogImage.Rows::write),
+                    in -> new Recollection(in.struct(CatalogImage.Rows::read)))
             .add(43, Knock.class, (m, out) -> out.bool(m.answer()), in -> new Knock(in.bool()))
             .add(
                     44,

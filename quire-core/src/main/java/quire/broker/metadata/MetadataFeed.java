@@ -1,6 +1,5 @@
 package quire.broker.metadata;
 
-import quire.protocol.ControlMessage.Recollection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import quire.protocol.ControlMessage.Knock;
 import quire.protocol.ControlMessage.Offer;
 import quire.protocol.ControlMessage.Outset;
 import quire.protocol.ControlMessage.Pull;
+import quire.protocol.ControlMessage.Recollection;
 import quire.storage.Store;
 
 /** Registers this incarnation with the controller, and keeps the node's copy of the metadata up to date. */
@@ -177,7 +177,8 @@ public final class MetadataFeed {
         isRecalling = true;
         Optional<CatalogImage> onDisk = hasBeenRegistered ? Optional.empty() : Optional.of(saved);
         host.maintenance().execute(() -> {
-            CatalogImage.Rows rows = onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog())).rowsBeyond(digests);
+            CatalogImage.Rows rows =
+                    onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog())).rowsBeyond(digests);
             host.engine().execute(() -> {
                 isRecalling = false;
                 messenger.send(controller, new Recollection(rows));

@@ -1,6 +1,5 @@
 package quire.broker.retention;
 
-import quire.model.OffsetRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +15,7 @@ import quire.broker.replica.Salvage;
 import quire.broker.retention.LimitCheck.Due;
 import quire.model.Catalog;
 import quire.model.Network;
+import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.model.Topic;
 import quire.partition.Partition;

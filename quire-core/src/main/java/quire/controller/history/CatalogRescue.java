@@ -1,12 +1,12 @@
 package quire.controller.history;
 
-import java.util.stream.Stream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
@@ -84,7 +84,9 @@ public final class CatalogRescue {
         if (awaited.remove(from.node())) {
             rows.topics().forEach(this::takeFrom);
             // The default cap first, since the others are compared with it.
-            rows.tenants().stream().filter(row -> row.name().equals(Tenant.DEFAULTS)).forEach(this::takeFrom);
+            rows.tenants().stream()
+                    .filter(row -> row.name().equals(Tenant.DEFAULTS))
+                    .forEach(this::takeFrom);
             rows.tenants().forEach(this::takeFrom);
         }
     }
@@ -140,8 +142,11 @@ public final class CatalogRescue {
     }
 
     private Tenant withLongerCap(Tenant ours, Tenant theirs) {
-        Tenant defaults = tenants.getOrDefault(Tenant.DEFAULTS, catalog.tenants().named(Tenant.DEFAULTS));
-        long fallback = defaults == null || ours.name().equals(Tenant.DEFAULTS) ? Quota.UNLIMITED : capOf(defaults, Quota.UNLIMITED);
+        Tenant defaults =
+                tenants.getOrDefault(Tenant.DEFAULTS, catalog.tenants().named(Tenant.DEFAULTS));
+        long fallback = defaults == null || ours.name().equals(Tenant.DEFAULTS)
+                ? Quota.UNLIMITED
+                : capOf(defaults, Quota.UNLIMITED);
         if (capOf(theirs, fallback) <= capOf(ours, fallback)) {
             return ours;
         }
@@ -157,8 +162,12 @@ public final class CatalogRescue {
     /** Adds as much as fits of what isn't committed yet, and returns whether there was any. Nothing else may be decided until then. */
     public boolean amend(PendingCommit pending) {
         tenants.values().removeIf(row -> row.equals(catalog.tenants().named(row.name())));
-        topics.values().removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed) || committed.settings().equals(row.settings()));
-        Stream.<Change>concat(tenants.values().stream().map(Change.PutTenant::new), topics.values().stream().map(Change.PutTopic::new))
+        topics.values()
+                .removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed)
+                        || committed.settings().equals(row.settings()));
+        Stream.<Change>concat(
+                        tenants.values().stream().map(Change.PutTenant::new),
+                        topics.values().stream().map(Change.PutTopic::new))
                 .takeWhile(_ -> pending.addedBytes() < BYTES_PER_COMMIT)
                 .forEachOrdered(pending::add);
         asked.clear();

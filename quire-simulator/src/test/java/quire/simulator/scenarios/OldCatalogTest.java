@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -40,7 +40,8 @@ class OldCatalogTest {
     @ParameterizedTest
     @EnumSource
     void aRetentionThatWasRaisedStaysRaised(Loss loss) {
-        SimulatedPartition byTopic = cluster.createTopic("orders", 1, Map.of(Topic.RETENTION_MS, "20000")).getFirst();
+        SimulatedPartition byTopic = cluster.createTopic("orders", 1, Map.of(Topic.RETENTION_MS, "20000"))
+                .getFirst();
         SimulatedPartition byCap = cluster.createPartition("acme.orders");
         order(new TenantCommand.SetQuotas("acme", Map.of(Quota.RETENTION_MS, 20_000L)));
         Runnable rollBack = cluster.backUpControllers();
@@ -63,7 +64,8 @@ class OldCatalogTest {
         cluster.createPartition("acme.orders");
         order(new TenantCommand.Create(new Tenant("acme", List.of(OLD, SPARE), Map.of()), 100));
         List<String> others = List.of("changed", "suspended", "deleted");
-        others.forEach(name -> order(new TenantCommand.Create(new Tenant(name, List.of(new Login(name, "old")), Map.of()), 200)));
+        others.forEach(name ->
+                order(new TenantCommand.Create(new Tenant(name, List.of(new Login(name, "old")), Map.of()), 200)));
         Runnable rollBack = cluster.backUpControllers();
         order(new TenantCommand.Revoke(OLD.name()));
         order(new TenantCommand.PutLogin(new Login("changed", "new")));
