@@ -31,7 +31,6 @@ import quire.kafka.Progress;
 import quire.kafka.QuorumView;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
-import quire.model.MalformedException;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.security.TlsLibrary;
@@ -107,15 +106,7 @@ public final class Node implements NodeView {
     /** @throws IOException with a one-line message; the caller should then end the process */
     public static Node start(NodeConfig config) throws IOException {
         PrivateFiles.fromNowOn();
-        Node node;
-        try {
-            node = new Node(config);
-        } catch (MalformedException e) {
-            throw new IOException(
-                    config.data() + " holds data that this version of Quire can't read (" + e.getMessage()
-                            + "); run the version that wrote it",
-                    e);
-        }
+        Node node = new Node(config);
         // Only now is the folder known to be this node's.
         PrivateFiles.closeOff(config.data());
         if (config.isOpenToTheNetwork()) {

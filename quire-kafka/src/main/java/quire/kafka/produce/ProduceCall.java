@@ -201,10 +201,15 @@ final class ProduceCall {
 
     /** On the engine's thread. */
     void chargeSearch(Topic topic, long bytes) {
-        exchange.loop().execute(() -> exchange.allowance().chargeDuplicateSearch(topic, bytes));
+        // Or a loop that is still making its appends could answer first, and tell of no debt.
+        unfinished.incrementAndGet();
+        exchange.loop().execute(() -> {
+            exchange.allowance().chargeDuplicateSearch(topic, bytes);
+            appendEnded();
+        });
     }
 
-    /** On the engine's thread. */
+    /** On any thread. */
     void appendEnded() {
         if (unfinished.decrementAndGet() == 0) {
             exchange.loop().execute(this::answer);
