@@ -17,7 +17,7 @@ Losing its memory costs a retry. The three old memories are gone.
 librdkafka's, and two schedules in five have room for only a few of them.
 
 **Cost.** One back-off, 100 ms by default, when a forgotten producer returns to a partition. A client that opened a new connection for
-each retry would never get through. A connection keeps up to 1,024 refusals, about 150 KB, and the tenant's quota of connections bounds that.
+each retry would never get through. A connection keeps up to 1,024 refusals, out of [its tenant's share](keys-without-an-order.md).
 
 **What failed.** With 256 refusals for a tenant, oldest out first, a producer of 300 partitions lost each before its retry came
 (`ManyForgottenProducersTest`). So a full memory keeps what it has, and a refusal makes way only after 30 s without a batch.

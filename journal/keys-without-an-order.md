@@ -7,10 +7,11 @@ that a DescribeConfigs of 16,000 names that hash alike took 2 s of a side thread
 wasn't, and whose hash a client chose through its producer ids. DescribeConfigs removed repeats by the generated class's hash, and
 OffsetCommit grouped its answers by a record with no order.
 
-**Fix.** All three keys have an order.
+**Fix.** All three keys have an order. The memory of refusals is bounded for each tenant too (`RefusalMemory`), since 1,000 connections with
+1,024 each could have filled a heap.
 
-**Test.** `RequestCostTest.longListsOfAnyApi`. It makes long lists from the schema of every API, served or not, and bounds the CPU time and the allocation
+**Tests.** `RefusalMemoryTest`, and `RequestCostTest.longListsOfAnyApi`. That makes long lists from the schema of every API, served or not, and bounds the CPU time and the allocation
 of the server's threads for each request. Wall time would measure the machine. `MisbehavingClientsTest` missed all this because it asks only whether
 the nodes survive, and tries only what they advertise.
 
-**Cost.** None.
+**Cost.** Once its tenant's share is full, a connection remembers only 16 refusals, and its producer needs more rounds of retries.

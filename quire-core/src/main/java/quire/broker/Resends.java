@@ -18,6 +18,9 @@ public final class Resends<P extends Comparable<P>> {
     /** A producer with more partitions than this gets through in several rounds. */
     static final int MAX_KEPT = 1024;
 
+    /** So many need no {@link Room}, which stale refusals on a tenant's other connections may fill for good. */
+    static final int ALWAYS_KEPT = 16;
+
     /** Only then does one make way for another. Any sooner, and each might be pushed out before its retry came. */
     static final long PATIENCE_NANOS = 30_000_000_000L;
 
@@ -36,11 +39,26 @@ public final class Resends<P extends Comparable<P>> {
     /** @param sequence of the last batch that arrived, whatever became of it */
     private record Refusal(int leaderEpoch, int sequence, long atNanos) {}
 
+    /** Memory for refusals that is shared with other connections. */
+    public interface Room {
+        Room ENDLESS = _ -> true;
+
+        /** Giving back, with a negative number, always succeeds. */
+        boolean tryTake(int refusals);
+    }
+
     private final LinkedHashMap<Key<P>, Refusal> refusals = new LinkedHashMap<>();
     private final LongSupplier nanos;
+    private final Room room;
+    private boolean isClosed;
 
     public Resends(LongSupplier nanos) {
+        this(nanos, Room.ENDLESS);
+    }
+
+    public Resends(LongSupplier nanos, Room room) {
         this.nanos = nanos;
+        this.room = room;
     }
 
     /** One batch, from its arrival to its answer. */
@@ -64,8 +82,11 @@ public final class Resends<P extends Comparable<P>> {
         public void answered(AppendResult result) {
             if (result.isEarly()) {
                 remember(key, result.earlyInEpoch(), sequence);
-            } else if (result.outcome().isStored() && !refusals.isEmpty()) {
-                refusals.remove(key);
+            } else if (result.outcome().isStored()
+                    && !refusals.isEmpty()
+                    && refusals.remove(key) != null
+                    && size() >= ALWAYS_KEPT) {
+                room.tryTake(-1);
             }
         }
     }
@@ -82,14 +103,24 @@ public final class Resends<P extends Comparable<P>> {
         return new Arrival(key, sequence, follows(sequence, last.sequence()) ? Broker.NO_EPOCH : last.leaderEpoch());
     }
 
+    /** Gives its room back, and remembers nothing from here on. */
+    public void close() {
+        isClosed = true;
+        room.tryTake(-Math.max(0, size() - ALWAYS_KEPT));
+        refusals.clear();
+    }
+
     int size() {
         return refusals.size();
     }
 
     private void remember(Key<P> key, int leaderEpoch, int sequence) {
+        if (isClosed) {
+            return;
+        }
         long nowNanos = nanos.getAsLong();
         Refusal last = refusals.get(key);
-        if (last == null && refusals.size() == MAX_KEPT) {
+        if (last == null && size() >= ALWAYS_KEPT && (size() == MAX_KEPT || !room.tryTake(1))) {
             if (nowNanos - refusals.firstEntry().getValue().atNanos() < PATIENCE_NANOS) {
                 return;
             }

@@ -21,28 +21,39 @@ public final class ProduceApi implements Endpoint {
     private static final int MAX_UNANSWERED = 4096;
 
     private final Directory directory;
-    private final Resends<PartitionRef> resends = new Resends<>(System::nanoTime);
+    private final Resends<PartitionRef> resends;
 
-    private ProduceApi(Directory directory) {
+    private ProduceApi(Directory directory, Resends.Room room) {
         this.directory = directory;
+        resends = new Resends<>(System::nanoTime, room);
     }
 
     public static Route route(Directory directory) {
+        var memory = new RefusalMemory(Runtime.getRuntime().maxMemory() / 32);
         return Route.of(
                 ApiKeys.PRODUCE,
                 MAX_FRAME_BYTES,
                 MAX_UNANSWERED,
-                (_, caller) -> new ProduceApi(directory.seenBy(caller)));
+                (_, caller) -> new ProduceApi(directory.seenBy(caller), memory.of(caller.tenant())));
     }
 
     @Override
     public void serve(Exchange exchange, ByteBuffer body) {
+        if (exchange.isAbandoned()) {
+            // What a client left behind may be its first write, and then nothing has told this endpoint.
+            closed();
+        }
         try {
             prepare(exchange, body).start();
         } catch (ExcessiveRequestException _) {
             prepareBesideLoop(
                     exchange, ByteBuffer.allocate(body.remaining()).put(body).flip());
         }
+    }
+
+    @Override
+    public void closed() {
+        resends.close();
     }
 
     private ProduceCall prepare(Exchange exchange, ByteBuffer body) {
