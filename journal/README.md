@@ -205,3 +205,6 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-live-producer-forgotten](a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
 - [a-stored-batch-refused-for-good](a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [what-an-old-catalog-undid](what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords
+- [producer-ids-chosen-to-collide](producer-ids-chosen-to-collide.md): a tenant could slow its neighbours' writes
+- [a-producer-older-than-a-forgotten-name](a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
+- [moves-reorder-plain-producers](moves-reorder-plain-producers.md): open, since such batches carry no sequence

@@ -75,12 +75,13 @@ final class CatalogEditor {
         if (!room.isOk()) {
             return room;
         }
-        boolean reborn = named != null || catalog.wasRecentlyDeleted(command.name());
+        boolean mayHaveForgottenNames = catalog.deletedNames() >= TopicNameGuard.MOST_NAMES;
+        boolean mayBeReborn = named != null || mayHaveForgottenNames || catalog.wasRecentlyDeleted(command.name());
         Topic topic = new Topic(
                 command.name(),
                 nextTopicNumber,
                 command.salt(),
-                reborn ? nextProducerId : 0,
+                mayBeReborn ? nextProducerId : 0,
                 new int[0],
                 command.settings());
         nextTopicNumber++;

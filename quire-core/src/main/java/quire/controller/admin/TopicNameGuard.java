@@ -15,7 +15,7 @@ import quire.model.ClusterState;
  * of its own election, since until then its predecessor can still commit.
  */
 public final class TopicNameGuard {
-    private static final int MOST_NAMES = 10_000;
+    static final int MOST_NAMES = 10_000;
 
     /** Names are forgotten so many at a time. */
     private static final int SLACK = 1000;
