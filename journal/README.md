@@ -208,3 +208,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [producer-ids-chosen-to-collide](producer-ids-chosen-to-collide.md): a tenant could slow its neighbours' writes
 - [a-producer-older-than-a-forgotten-name](a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
 - [moves-reorder-plain-producers](moves-reorder-plain-producers.md): open, since such batches carry no sequence
+- [a-state-too-large-to-send](a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry

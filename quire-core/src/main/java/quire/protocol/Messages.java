@@ -73,6 +73,9 @@ import quire.protocol.TrimMessage.TrimsLocated;
 
 /** The number and the fields of every kind of message between nodes. CONTRIBUTING.md says how to add to them. */
 public final class Messages {
+    /** A node closes a connection that brings a longer one. */
+    public static final int MAX_BYTES = 256 << 20;
+
     private static final int APPEND = 2;
 
     static final Kinds<Message> KINDS = new Kinds<Message>("message")

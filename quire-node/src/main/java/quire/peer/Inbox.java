@@ -22,7 +22,6 @@ import quire.protocol.UnknownMessageException;
 final class Inbox extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
     private static final int MAX_GREETING_BYTES = 1024;
-    private static final int MAX_MESSAGE_BYTES = 256 << 20;
     private static final int GREETING_SECONDS = 10;
 
     private final PeerLinks links;
@@ -57,7 +56,7 @@ final class Inbox extends ByteToMessageDecoder {
         try {
             ByteReader body;
             while (context.channel().isOpen()
-                    && (body = links.frames().read(in, peer == null ? MAX_GREETING_BYTES : MAX_MESSAGE_BYTES))
+                    && (body = links.frames().read(in, peer == null ? MAX_GREETING_BYTES : Messages.MAX_BYTES))
                             != null) {
                 if (peer == null) {
                     Greeting greeting = Greeting.read(body);

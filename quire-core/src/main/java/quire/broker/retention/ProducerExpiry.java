@@ -26,6 +26,9 @@ public final class ProducerExpiry {
     private static final long STEP_MILLIS = Duration.ofHours(1).toMillis();
     private static final int MAX_CUTOFFS_PER_ENTRY = 10_000;
 
+    /** However large the heap: a journal's state must fit in one message to a replica that is catching up. */
+    private static final int MAX_PER_JOURNAL = 1_000_000;
+
     private final Replica replica;
     private final ClusterState cluster;
     private final int maxProducersPerNode;
@@ -66,18 +69,18 @@ public final class ProducerExpiry {
         Topology topology = cluster.topology();
         if (topology != counted) {
             counted = topology;
-            maxProducers = maxProducersIn(topology);
+            maxProducers = maxProducersIn(topology, maxProducersPerNode);
         }
         return maxProducers;
     }
 
-    private int maxProducersIn(Topology topology) {
+    static int maxProducersIn(Topology topology, int maxProducersPerNode) {
         // No producer writes to a group journal.
         long journals = topology.journals().stream()
                 .filter(row -> row.kind() != JournalKind.GROUPS)
                 .count();
-        return Math.max(1, (int)
-                ((long) maxProducersPerNode * topology.nodes().size() / (JournalRow.COPIES * Math.max(1, journals))));
+        long share = (long) maxProducersPerNode * topology.nodes().size() / (JournalRow.COPIES * Math.max(1, journals));
+        return Math.clamp(share, 1, MAX_PER_JOURNAL);
     }
 
     /**
