@@ -340,6 +340,9 @@ final class ActiveController {
     private AdminResult moveForOperator(AdminCommand.MovePartitions command) {
         AdminResult verdict = mover.checkTarget(command.journal());
         if (verdict.isOk()) {
+            verdict = mover.checkSources(command.moves());
+        }
+        if (verdict.isOk()) {
             mover.request(command.moves());
             policy.keepFromHome(command.moves());
         }

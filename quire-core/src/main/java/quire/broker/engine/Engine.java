@@ -176,7 +176,7 @@ public final class Engine implements Broker {
 
         var cache = new CatalogCache(catalog, store::space, maintenance, host::saveCatalog);
         feed = new MetadataFeed(
-                config, cluster, store, givenUp, host, messenger, cache, telemetry, journals, this::onMetadata);
+                config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine());
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
         heartbeat =

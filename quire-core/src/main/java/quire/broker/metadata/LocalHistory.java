@@ -2,12 +2,12 @@ package quire.broker.metadata;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Host;
-import quire.broker.replica.GivenUpReplicas;
 import quire.model.Bookmark;
 import quire.model.ClusterState;
 import quire.model.Lineage;
@@ -26,17 +26,17 @@ final class LocalHistory {
     private final Member self;
     private final ClusterState cluster;
     private final Store store;
-    private final GivenUpReplicas givenUp;
+    private final IntConsumer giveUpReplica;
     private final Host host;
     private final long highestTopicNumber;
     private Bookmark onDisk;
     private boolean hasRegistered;
 
-    LocalHistory(Member self, ClusterState cluster, Store store, GivenUpReplicas givenUp, Host host) {
+    LocalHistory(Member self, ClusterState cluster, Store store, IntConsumer giveUpReplica, Host host) {
         this.self = self;
         this.cluster = cluster;
         this.store = store;
-        this.givenUp = givenUp;
+        this.giveUpReplica = giveUpReplica;
         this.host = host;
         this.onDisk = Stream.concat(
                         Stream.of(host.savedBookmark(store.clusterId())),
@@ -115,7 +115,7 @@ final class LocalHistory {
                 .toList();
         if (!forked.isEmpty()) {
             LOG.warn("This node copies journals {} afresh, since they went on without it from lost metadata", forked);
-            forked.forEach(givenUp::add);
+            forked.forEach(giveUpReplica::accept);
         }
     }
 }

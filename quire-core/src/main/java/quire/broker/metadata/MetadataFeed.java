@@ -4,10 +4,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import quire.broker.EngineConfig;
 import quire.broker.Host;
 import quire.broker.link.NodeMessenger;
-import quire.broker.replica.GivenUpReplicas;
 import quire.broker.status.Telemetry;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
@@ -60,7 +60,7 @@ public final class MetadataFeed {
             EngineConfig config,
             ClusterState cluster,
             Store store,
-            GivenUpReplicas givenUp,
+            IntConsumer giveUpReplica,
             Host host,
             NodeMessenger messenger,
             CatalogCache cache,
@@ -76,7 +76,7 @@ public final class MetadataFeed {
         this.telemetry = telemetry;
         this.topics = topics;
         this.onAdvance = onAdvance;
-        this.history = new LocalHistory(config.self(), cluster, store, givenUp, host);
+        this.history = new LocalHistory(config.self(), cluster, store, giveUpReplica, host);
         this.saved = CatalogImage.decode(host.savedCatalog());
     }
 

@@ -100,6 +100,25 @@ public final class PartitionMover {
         return AdminResult.refused(Code.INVALID, "journal " + journal + " " + reason);
     }
 
+    /** Tells an operator why none of these partitions can leave its journal. */
+    public AdminResult checkSources(List<Move> moves) {
+        AdminResult verdict = AdminResult.OK;
+        for (Move move : moves) {
+            if (routeBefore(move) instanceof Route route) {
+                List<Integer> unheard =
+                        state.topology().journal(route.journal()).unheard();
+                if (unheard.isEmpty()) {
+                    return AdminResult.OK;
+                }
+                verdict = AdminResult.refused(
+                        Code.INVALID,
+                        "no partition leaves journal " + route.journal() + " until nodes " + unheard
+                                + ", which were away when its logs were compared, are in sync again or replaced");
+            }
+        }
+        return verdict;
+    }
+
     public void onReady(Member leader, ReadyToMove message) {
         for (Move move : message.moves()) {
             ready.put(move.partitionId(), new Ready(leader, message.journal(), message.epoch(), move));
