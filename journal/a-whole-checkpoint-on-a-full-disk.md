@@ -7,7 +7,8 @@ repeated for ever. Even one that fitted turned the reserve into free space, whic
 
 **Fix.** A whole checkpoint is drafted together with its changes alone. If it doesn't fit, what was written is deleted, and the changes are
 appended to the old pair. It may use the reserve only if it halves the pair, or if the pair is damaged and can't go on. For that
-case the reserve has three times the last whole checkpoint more, which the log and rewriting may not use.
+case the reserve has three times the last whole checkpoint more, which the log and rewriting may not use. If a start finds
+no room even so, it deletes every checkpoint file but the one that it read.
 
 **Test.** `LargeStateOnAFullDiskTest`.
 

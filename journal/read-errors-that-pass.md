@@ -21,7 +21,8 @@ We didn't keep "unreadable" apart from "wrong checksum": a cable or a controller
 only damage that lasts, on one disk at a time. Its schedules now fail reads for a while, on one node or on all.
 
 **Cost.** A file with a batch that no replica can mend keeps its dead bytes, a deleted topic's among them, until that batch
-expires or is given up. Rewriting a damaged file takes a look-up for each batch.
+expires or is given up. That is a known issue. Blanking the dead batches in place would end it, but replay may still need them, and we
+haven't tried it. Rewriting a damaged file takes a look-up for each batch.
 
 **Two faults of a first attempt.** It had the audit ask for the same batch for ever. While a batch is in the cache, its entry in the memtable
 comes before its mended copy's. For the same reason an audit could pass while the index on disk still lacked a file, so it now waits

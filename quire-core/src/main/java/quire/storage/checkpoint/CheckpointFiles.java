@@ -46,6 +46,9 @@ public final class CheckpointFiles {
     private long putOffBytes;
 
     private long comparedTo;
+    /** The file that recovery read, until there is a pair again. */
+    private @Nullable String source;
+
     private volatile boolean damaged;
 
     public CheckpointFiles(ReservedSpaceDisk disk, StoreConfig config, StoreCounters counters) {
@@ -59,10 +62,13 @@ public final class CheckpointFiles {
         return name.endsWith(".checkpoint") && NAME.matcher(name).matches();
     }
 
-    /** @param names both, or none if the next checkpoint can't be appended to them */
-    record Newest(Checkpoint checkpoint, List<String> names, long wholeBytes, long length, int count) {
+    /**
+     * @param source the file that it was read from
+     * @param names both, or none if the next checkpoint can't be appended to them
+     */
+    record Newest(Checkpoint checkpoint, String source, List<String> names, long wholeBytes, long length, int count) {
         Newest in(List<String> pair) {
-            return new Newest(checkpoint, pair, wholeBytes, length, count);
+            return new Newest(checkpoint, source, pair, wholeBytes, length, count);
         }
     }
 
@@ -133,6 +139,7 @@ public final class CheckpointFiles {
                 ? null
                 : new Newest(
                         Checkpoint.decodeLast(bodies),
+                        name,
                         List.of(),
                         bodies.getFirst().capacity(),
                         frames.position(),
@@ -167,8 +174,19 @@ public final class CheckpointFiles {
     }
 
     /** The files that an earlier run left aren't two sound copies. */
-    void startOver() {
+    void startOver(@Nullable Newest found) {
         damaged = true;
+        source = found == null ? null : found.source;
+    }
+
+    /** Of the files that an earlier run left, as in the middle of starting a new pair, only one is needed. */
+    private void deleteAllBut(String needed) throws IOException {
+        disk.sync(needed);
+        disk.syncDirectory();
+        delete(disk.list().keySet().stream()
+                .filter(name -> isCheckpoint(name) && !name.equals(needed))
+                .toList());
+        disk.syncDirectory();
     }
 
     List<String> names() {
@@ -231,6 +249,10 @@ public final class CheckpointFiles {
     boolean writeWhole(Checkpoint checkpoint) throws IOException {
         ByteBuffer frame = frameOf(checkpoint);
         putOffBytes = frame.limit();
+        if (source != null && !hasRoomFor(frame.limit())) {
+            deleteAllBut(source);
+            source = null;
+        }
         if (!hasRoomFor(frame.limit())) {
             return false;
         }
@@ -249,6 +271,7 @@ public final class CheckpointFiles {
         }
         delete(names);
         names = targets;
+        source = null;
         wholeBytes = frame.limit();
         putOffBytes = 0;
         count = 1;

@@ -95,7 +95,7 @@ public final class CheckpointWriter {
         files.takeChanges();
         CheckpointFiles.Newest sound = recovery.soundCheckpoints();
         if (sound == null) {
-            pair.startOver();
+            pair.startOver(recovery.newest());
             nextSequence = CheckpointFiles.unusedSequence(recovery.listing());
             return;
         }

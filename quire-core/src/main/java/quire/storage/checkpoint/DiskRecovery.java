@@ -265,6 +265,10 @@ public final class DiskRecovery {
         return needsCheckpoint() ? unusedAddress : replayedTo;
     }
 
+    CheckpointFiles.@Nullable Newest newest() {
+        return newest;
+    }
+
     /** The pair of checkpoint files, if both are sound and nothing was lost, so that the next need say only what changed. */
     CheckpointFiles.@Nullable Newest soundCheckpoints() {
         return newest != null && !newest.names().isEmpty() && losses.isEmpty() ? newest : null;

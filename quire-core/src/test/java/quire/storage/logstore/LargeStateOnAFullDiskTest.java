@@ -3,6 +3,8 @@ package quire.storage.logstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +66,31 @@ class LargeStateOnAFullDiskTest {
         String twin = workload.files("b.checkpoint").getLast();
         disk.truncate(twin, disk.list().getOrDefault(twin, 0L) - 1);
         disk.setCapacity(disk.usedBytes());
+
+        workload.reopen(disk, true);
+
+        expireEverythingAndExpectRoom();
+    }
+
+    @Test
+    void aCrashWhileANewPairWasTakingTheReserveLeavesRoomForAnother() throws IOException {
+        open(1500);
+        fill(4000);
+        workload.settle();
+        SimulatedDisk disk = workload.disk().copy();
+        disk.setCapacity(disk.usedBytes());
+        int pieces = (int) disk.list().keySet().stream()
+                .filter(name -> name.startsWith("reserve-"))
+                .count();
+        int unfinishedBytes = 1500 * 80;
+        for (String name : List.of("0000000000ffffff-a.checkpoint", "0000000000ffffff-b.checkpoint")) {
+            while (disk.freeBytes() < unfinishedBytes) {
+                assertThat(pieces).as("pieces of the reserve").isPositive();
+                disk.delete("reserve-" + --pieces);
+            }
+            disk.create(name);
+            disk.write(name, 0, ByteBuffer.allocate(unfinishedBytes));
+        }
 
         workload.reopen(disk, true);
 
