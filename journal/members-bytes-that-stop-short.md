@@ -8,7 +8,7 @@ didn't mind the flaw, and it did so on the coordinator's one thread.
 
 **Fix.** The library parses these bytes in full at two steps: when a classic member joins a `consumer` group, and when a classic
 group is upgraded. `ClassicMembers` stands before both, and refuses whatever the screen can't walk or finds crowded. All of a
-group's members share one budget, which goes by the tenant's `partitions` quota, up to 5,000.
+group's members share one budget, which goes by the tenant's `partitions` quota, up to 2,000.
 
 Refusing such bytes as they arrive would have ended groups of other protocols, and missed those that are stored already. The
 event loop's small budget would have refused honest members with some hundreds of numbered topics.
@@ -16,3 +16,7 @@ event loop's small budget would have refused honest members with some hundreds o
 **Test.** `MemberBytesTest`.
 
 **Cost.** Those two steps screen the bytes and parse them once more. A group whose stored bytes are refused stays classic.
+
+The budget can't be much smaller: 827 topics named by date take 78 million of its 100 million steps. A step that uses it all took 0.7 s.
+That grows with the square of the quota, hence the cap, so one member with several thousand densely numbered topics may now be refused
+an upgrade that would have stopped all groups for many seconds. Its group can still change protocol while it is empty.

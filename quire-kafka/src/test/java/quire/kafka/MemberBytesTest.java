@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.model.Quota;
 import quire.model.Topic;
 
 /** Classic members' subscriptions and assignments look opaque, but the coordinator parses them for the newer protocol. */
@@ -68,6 +70,14 @@ class MemberBytesTest {
         var synced = group.lead("consumer", PLAIN, Members.assignment(Members.inOneSlot("mallory.", 1620)));
 
         assertThat(errorsIn(synced)).isEmpty();
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.INVALID_REQUEST);
+    }
+
+    @Test
+    void evenIfItsTenantHasALargeQuota() {
+        node.setQuotas("mallory", Map.of(Quota.PARTITIONS, 5000L));
+        group.lead("consumer", PLAIN, Members.assignment(Members.inOneSlot("mallory.", 1620)));
+
         assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.INVALID_REQUEST);
     }
 

@@ -24,7 +24,7 @@ import quire.model.Quota;
  */
 final class ClassicMembers {
     /** Crowded names get an allowance that grows with the square of this, on a thread that all tenants share. */
-    private static final long MOST_PARTITIONS = 5000;
+    private static final long MOST_PARTITIONS = 2000;
 
     private final Caller caller;
     private final long partitions;
