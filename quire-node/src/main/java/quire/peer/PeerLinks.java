@@ -63,6 +63,7 @@ public final class PeerLinks implements Network {
     private final EventLoop loop;
     private final Member self;
     private final Address address;
+    private final Map<Integer, Address> seeds;
     private final Founders controllers;
     private final Sockets sockets;
     private final PeerIdentities identities;
@@ -90,6 +91,7 @@ public final class PeerLinks implements Network {
         this.loop = loop;
         this.self = self;
         this.address = address;
+        this.seeds = Map.copyOf(seeds);
         this.controllers = new Founders(List.copyOf(seeds.keySet()));
         this.sockets = new Sockets(loop, new InetSocketAddress(bindHost, address.peerPort()), tls);
         this.identities = new PeerIdentities(seeds, tls == null ? (_, _) -> true : Tls::peerIs);
@@ -228,11 +230,21 @@ public final class PeerLinks implements Network {
             identities.linked(channel, greeting.from());
             addresses.put(from, greeting.address());
             closeStaleLinks(greeting.from());
-            link(from, greeting.lane()).offer(channel, greeting.from());
+            if (dialled != null || !mustBeDialled(from, greeting.address())) {
+                link(from, greeting.lane()).offer(channel, greeting.from());
+            }
         } else if (greeting.lane() == Message.Lane.CONTROL) {
             duplicates.put(greeting.from(), channel);
             channel.closeFuture().addListener(_ -> duplicates.remove(greeting.from(), channel));
         }
+    }
+
+    /**
+     * Any other node proves its address by getting metadata there. A controller has its own, and the quorum calls it only at
+     * the listed address. So if it advertises another, it is answered only there, and a wrong one gets it fenced.
+     */
+    private boolean mustBeDialled(int node, Address advertised) {
+        return seeds.containsKey(node) && !advertised.equals(seeds.get(node));
     }
 
     /** Such a node is never heard, so it can't register. A node's disk says which list is right once it has joined. */

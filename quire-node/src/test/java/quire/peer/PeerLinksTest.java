@@ -109,6 +109,19 @@ class PeerLinksTest {
         replacement.await("append 0/1");
     }
 
+    @Test
+    void aControllerThatAdvertisesAnAddressWhereItIsNotIsAnsweredNowhereElse() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        try (Socket link = sendAsNodeTwo(freeAddress(), out -> Messages.write(PULL, out))) {
+            one.await("2/20 " + PULL);
+
+            one.links.send(2, append(0, 1, 100));
+
+            one.await("refused 2");
+            assertThat(link.isConnected()).isTrue();
+        }
+    }
+
     /** The follower's sockets stay open afterwards, as a frozen process's do. */
     private Peer leaderOfAHotJournalThatHasReached(Peer follower) throws Exception {
         Peer one = new Peer(1, 10, 5);
@@ -239,8 +252,13 @@ class PeerLinksTest {
 
     @SafeVarargs
     private Socket sendAsNodeTwo(Consumer<ByteWriter>... bodies) throws IOException {
+        return sendAsNodeTwo(address(2), bodies);
+    }
+
+    @SafeVarargs
+    private Socket sendAsNodeTwo(Address advertised, Consumer<ByteWriter>... bodies) throws IOException {
         ByteBuf bytes = Unpooled.buffer();
-        new Frames().write(new Greeting(5, new Member(2, 20, 0), address(2), 1, Message.Lane.DATA)::write, bytes);
+        new Frames().write(new Greeting(5, new Member(2, 20, 0), advertised, 1, Message.Lane.DATA)::write, bytes);
         for (Consumer<ByteWriter> body : bodies) {
             new Frames().write(body, bytes);
         }
