@@ -10,6 +10,9 @@ in silence. Accepting a loss at a halted controller didn't make the terms jump e
 is to apply one from another history, or is sent another entry than it holds at the same term and index, sets its files aside and fetches the
 log again. After a loss is accepted at a controller, nothing more is decided until the quorum has skipped to a term above all earlier ones.
 
+That wasn't enough. When the lost history happened to end in a later term, the fifth won an election as soon as it returned, and the other four
+gave up their logs. So a voter whose last entry is from a term that a working majority has never reached now stays out, until the terms have jumped.
+
 **Tests.** `VoterOfALostHistoryTest`. The simulator's quorum has one log, so it couldn't show this; it does take the jump.
 
 **Cost.** 24 bytes for each command and snapshot, and version 3 of the quorum's port. Earlier files are still read, but earlier versions can't

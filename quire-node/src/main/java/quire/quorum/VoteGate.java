@@ -57,7 +57,7 @@ record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
             // Any sufficient survey gives a valid floor. Lowering it frees us from an entry whose only holder has gone.
             return withFloors(termFloor, (enough || excused) && logFloor.reaches(best) ? best : logFloor, flushed);
         }
-        if (!enough && !excused) {
+        if ((!enough || isOfALostHistory(own, survey)) && !excused) {
             return this;
         }
         long highestTerm =
@@ -73,6 +73,18 @@ record VoteGate(Stage stage, long termFloor, LogEnd logFloor) {
     /** Applies to a candidate's vote for itself too. */
     boolean mayVoteFor(long term, LogEnd candidateLog) {
         return stage != Stage.WAITING && term > termFloor && (stage == Stage.OPEN || candidateLog.reaches(logFloor));
+    }
+
+    /**
+     * Whether a majority of the others are at work, and none has reached the term of this voter's last entry. Some of them
+     * elected that entry's leader, so they have all gone back. This log would win an election, and undo what they have done since.
+     */
+    static boolean isOfALostHistory(Report own, Survey survey) {
+        return survey.answers().values().stream()
+                        .filter(answer -> answer.stage() == Stage.OPEN
+                                && answer.term() < own.logEnd().term())
+                        .count()
+                >= survey.majority();
     }
 
     private static VoteGate withFloors(long termFloor, LogEnd logFloor, LogEnd flushed) {

@@ -47,6 +47,10 @@ final class WaitingReason {
 
     private static String forWitnesses(Report own, Survey everyone) {
         Survey survey = everyone.within(own.clusterId());
+        if (VoteGate.isOfALostHistory(own, survey)) {
+            return "the other controllers have gone back to older metadata than this one's, so it stays out until that loss is"
+                    + " accepted; see \"Lost metadata\" in the runbook";
+        }
         if (survey.allAnswered()) {
             List<Integer> lost = Stream.concat(Stream.of(survey.self()), survey.others().stream())
                     .filter(id -> survey.answers().getOrDefault(id, own).disk() == DiskState.LOST)

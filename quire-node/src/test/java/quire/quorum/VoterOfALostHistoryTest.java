@@ -70,14 +70,7 @@ class VoterOfALostHistoryTest {
             voters.start(voters.allBut(5));
             voters.commit("since");
 
-            voters.await("the terms to jump", () -> {
-                int leader = voters.leader();
-                boolean hasJumped = voters.ledger(leader).leadingTerm > Quorum.TERMS_PER_LOSS;
-                if (!hasJumped) {
-                    voters.quorum(leader).skipTo(Quorum.TERMS_PER_LOSS);
-                }
-                return hasJumped;
-            });
+            skipTo(Quorum.TERMS_PER_LOSS, voters);
             voters.commit("later");
             voters.awaitAgreement();
             voters.stop(voters.allBut(5));
@@ -87,5 +80,48 @@ class VoterOfALostHistoryTest {
             voters.awaitAgreement();
             assertThat(voters.ledger(5).names()).doesNotContain("lost");
         }
+    }
+
+    @Test
+    void aLostHistoryWithLaterTermsDoesNotOverruleWhatTheOthersHaveDoneSince() throws IOException {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.found();
+            voters.stop(voters.all());
+            Map<Integer, Path> backups = new HashMap<>();
+            for (int id : voters.allBut(5)) {
+                backups.put(id, voters.copyDisk(id));
+            }
+            voters.start(voters.all());
+            skipTo(1000, voters);
+            voters.commit("lost");
+            voters.awaitAgreement();
+            voters.stop(voters.all());
+            voters.forgetAcknowledged("lost");
+            for (int id : voters.allBut(5)) {
+                voters.replaceDisk(id, requireNonNull(backups.get(id)));
+            }
+            voters.start(voters.allBut(5));
+            voters.commit("since");
+            voters.awaitAgreement();
+
+            voters.start(5);
+            voters.await("a reason", () -> voters.status(5).waitingFor().contains("gone back to older metadata"));
+
+            skipTo(Quorum.TERMS_PER_LOSS, voters);
+            voters.commit("last");
+            voters.awaitAgreement();
+            assertThat(voters.ledger(5).names()).doesNotContain("lost");
+        }
+    }
+
+    private static void skipTo(long term, Voters voters) {
+        voters.await("the terms to jump", () -> {
+            int leader = voters.leader();
+            boolean hasJumped = voters.ledger(leader).leadingTerm > term;
+            if (!hasJumped) {
+                voters.quorum(leader).skipTo(term);
+            }
+            return hasJumped;
+        });
     }
 }

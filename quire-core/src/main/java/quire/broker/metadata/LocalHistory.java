@@ -101,7 +101,7 @@ final class LocalHistory {
         if (knewMore) {
             LOG.warn(
                     "This node knew metadata, up to version {}, that the controllers have lost, and an operator has accepted"
-                            + " the loss. It takes theirs, and deletes the messages of topics that they don't know.",
+                            + " the loss. It takes theirs, and sets aside the messages of topics that they don't know.",
                     onDisk.version());
         }
         // The bookmark may lag or be lost, so it can show neither that a log is sound nor that it has yet to be
