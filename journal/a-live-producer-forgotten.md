@@ -19,6 +19,10 @@ before its neighbours' silent producers did, and a handoff made all its rows loo
 partition that can be minutes of its log. A partition that has had producers evicted takes up to 500 bytes more. Checkpoints and the
 peer port have new versions.
 
+**What failed.** A joined stretch first kept the *shortest* of its producers' unbroken runs. In 3 of 3,000 schedules a Java producer's stored
+batch, since deleted, was then called out of order. It now keeps the longest. That would confirm a batch that isn't stored only for a client that
+went back to a later batch while this one was unanswered, which no stock client does, and was then evicted.
+
 **What is left.** If the row is evicted *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
 tells that retry from a new batch. Any number of producers can be in that state, so every way out gives up something else:
 

@@ -5,10 +5,10 @@ package quire.model;
  *
  * @param endOffset all those batches start before it
  * @param timeMillis the journal time of the last of them
- * @param shortestRun each of those producers had written at least so many records without a gap, or all from sequence 0
+ * @param longestRun none of those producers had written more records than this without a gap
  */
 public record ForgottenStretch(
-        long startOffset, long endOffset, long lowestProducer, long highestProducer, long timeMillis, int shortestRun) {
+        long startOffset, long endOffset, long lowestProducer, long highestProducer, long timeMillis, int longestRun) {
 
     public boolean mayHold(long producerId) {
         return producerId >= lowestProducer && producerId <= highestProducer;
@@ -21,12 +21,12 @@ public record ForgottenStretch(
                 Math.min(lowestProducer, other.lowestProducer),
                 Math.max(highestProducer, other.highestProducer),
                 Math.max(timeMillis, other.timeMillis),
-                Math.min(shortestRun, other.shortestRun));
+                Math.max(longestRun, other.longestRun));
     }
 
     public ForgottenStretch withClockAhead(long millis) {
         return new ForgottenStretch(
-                startOffset, endOffset, lowestProducer, highestProducer, timeMillis + millis, shortestRun);
+                startOffset, endOffset, lowestProducer, highestProducer, timeMillis + millis, longestRun);
     }
 
     public void write(ByteWriter out) {
@@ -35,7 +35,7 @@ public record ForgottenStretch(
                 .int64(lowestProducer)
                 .int64(highestProducer)
                 .int64(timeMillis)
-                .int32(shortestRun);
+                .int32(longestRun);
     }
 
     public static ForgottenStretch read(ByteReader in) {

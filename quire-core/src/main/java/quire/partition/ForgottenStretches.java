@@ -15,8 +15,8 @@ final class ForgottenStretches {
             List<ForgottenStretch> before, long producerId, ProducerHistory forgotten, long nowMillis) {
         List<ForgottenStretch> stretches = new ArrayList<>(before);
         long offset = forgotten.latestOffset();
-        int run = forgotten.run() == forgotten.nextSequence() ? ProducerHistory.LONGEST_RUN : forgotten.run();
-        stretches.add(new ForgottenStretch(offset, offset + 1, producerId, producerId, forgotten.timeMillis(), run));
+        stretches.add(new ForgottenStretch(
+                offset, offset + 1, producerId, producerId, forgotten.timeMillis(), forgotten.run()));
         stretches.removeIf(stretch -> nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS);
         if (stretches.size() > MAX_KEPT) {
             if (nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {

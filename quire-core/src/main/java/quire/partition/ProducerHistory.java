@@ -36,13 +36,16 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
         return new ProducerHistory(epoch, position, timeMillis, (int) Math.min(run, LONGEST_RUN), batches);
     }
 
-    /** As much as is certain of a forgotten producer whose latest batch was found in one of these stretches. */
+    /**
+     * For a forgotten producer whose latest batch was found in one of these stretches. If it shares that with others, its run may
+     * be taken for longer than it was. But a run begins only where its producer went back to, so no batch before it is retried.
+     */
     static ProducerHistory recalled(byte[] latest, List<ForgottenStretch> stretches) {
         ProducerHistory alone = after(null, latest, 0, 0);
         int run = stretches.stream()
                 .filter(each -> alone.latestOffset() >= each.startOffset() && alone.latestOffset() < each.endOffset())
-                .mapToInt(each -> Math.min(each.shortestRun(), alone.nextSequence()))
-                .min()
+                .mapToInt(ForgottenStretch::longestRun)
+                .max()
                 .orElse(0);
         return new ProducerHistory(alone.epoch, 0, 0, Math.max(run, alone.run), alone.batches);
     }

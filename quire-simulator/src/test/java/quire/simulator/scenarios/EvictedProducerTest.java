@@ -66,6 +66,19 @@ class EvictedProducerTest {
     }
 
     @Test
+    void alsoIfItSharesItsStretchWithAProducerThatHadJustComeBack() {
+        orders.produce(Content.idempotent("back", 3, 0)).awaitAcknowledged();
+        pushOut();
+        long first = orders.produce(batch(0)).awaitAcknowledged();
+        write(1, 3);
+        orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
+        pushOut(100);
+        cluster.await(orders.trimVia(orders.leader(), first + 2));
+
+        assertThat(orders.produce(batch(0)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+    }
+
+    @Test
     @ExpectedToFail("With its row and all its messages gone, nothing tells its retry from a new batch")
     void aRetryIsNoDuplicateThoughAllItsProducersMessagesAreDeleted() {
         write(0, 1);
