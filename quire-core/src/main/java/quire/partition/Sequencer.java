@@ -75,20 +75,26 @@ public final class Sequencer {
             return old != null ? old : Batches.baseSequence(batch) == next ? fresh : Refusal.DOES_NOT_FOLLOW;
         }
         Partition partition = committed.partition(partitionId);
-        List<ForgottenStretch> stretches = partition == null ? List.of() : partition.stretchesThatMayHold(producerId);
-        if (sender.recalled() instanceof Recalled(byte[] latest)) {
-            if (latest != null
-                    && judgeIfOld(batch, ProducerHistory.recalled(latest, stretches)) instanceof Verdict old) {
-                return old;
-            }
-        } else if (!stretches.isEmpty()) {
-            return new MayBeForgotten(stretches);
+        if (partition != null && judgeIfForgotten(batch, partition, sender.recalled()) instanceof Verdict verdict) {
+            return verdict;
         }
         boolean mayStartAnywhere =
                 producerId < firstNewProducerId || (partition != null && partition.mayHaveForgotten(producerId));
         // Once a batch is in, those before it never will be, and librdkafka reports them as delivered.
         boolean isOldest = Batches.baseSequence(batch) == 0 || (mayStartAnywhere && sender.hasGoneBack());
         return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
+    }
+
+    /** Null if nothing that is retained says that the batch is old. */
+    private static @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, @Nullable Recalled recalled) {
+        if (recalled == null) {
+            List<ForgottenStretch> stretches = partition.stretchesThatMayHold(Batches.producerId(batch));
+            return stretches.isEmpty() ? null : new MayBeForgotten(stretches);
+        }
+        // What was found still holds if it has been deleted since.
+        return recalled.latestBatch() instanceof byte[] latest
+                ? judgeIfOld(batch, ProducerHistory.recalled(latest, partition.forgottenStretches()))
+                : null;
     }
 
     /** Null if the batch comes after the producer's latest. */

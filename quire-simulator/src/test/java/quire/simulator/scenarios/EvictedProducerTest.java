@@ -79,6 +79,16 @@ class EvictedProducerTest {
     }
 
     @Test
+    void alsoIfTheLaterBatchIsDeletedJustAfterItWasFound() {
+        write(0, 3);
+        pushOut();
+        assertThat(orders.produce(batch(2)).awaitAcknowledged()).isEqualTo(2);
+        cluster.await(orders.trimVia(orders.leader(), 53));
+
+        assertThat(orders.produce(batch(0)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+    }
+
+    @Test
     @ExpectedToFail("With its row and all its messages gone, nothing tells its retry from a new batch")
     void aRetryIsNoDuplicateThoughAllItsProducersMessagesAreDeleted() {
         write(0, 1);
