@@ -3,7 +3,6 @@ package quire.model;
 /**
  * A stretch of a partition that holds the latest batches of some producers which its journal had no room to remember.
  *
- * @param endOffset all those batches start before it
  * @param timeMillis the journal time of the last of them
  * @param longestRun none of those producers had written more records than this without a gap
  */

@@ -14,9 +14,13 @@ final class ForgottenStretches {
     static List<ForgottenStretch> with(
             List<ForgottenStretch> before, long producerId, ProducerHistory forgotten, long nowMillis) {
         List<ForgottenStretch> stretches = new ArrayList<>(before);
-        long offset = forgotten.latestOffset();
         stretches.add(new ForgottenStretch(
-                offset, offset + 1, producerId, producerId, forgotten.timeMillis(), forgotten.run()));
+                forgotten.latestOffset(),
+                forgotten.endOffset(),
+                producerId,
+                producerId,
+                forgotten.timeMillis(),
+                forgotten.run()));
         stretches.removeIf(stretch -> nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS);
         if (stretches.size() > MAX_KEPT) {
             if (nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {

@@ -65,6 +65,10 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
         return batches[batches.length - 1];
     }
 
+    long endOffset() {
+        return latestOffset() + (int) batches[batches.length - 2];
+    }
+
     /** Whether the batch starts before the next sequence. */
     boolean hasPassed(byte[] batch) {
         return recordsSince(batch) > 0 && recordsSince(batch) <= LONGEST_RUN;

@@ -26,7 +26,7 @@ final class PartitionHistory {
     private final NavigableMap<Long, Batch> batches = new TreeMap<>();
     private final Map<Long, Integer> nextSequences = new HashMap<>();
     private final Set<Attempt.Content> idempotent = new HashSet<>();
-    private final Map<Long, Long> latestOffsets = new HashMap<>();
+    private final Map<Long, Long> endOffsets = new HashMap<>();
     private final Set<Long> derailed = new HashSet<>();
     private long startOffset;
     private long nextOffset;
@@ -95,7 +95,7 @@ final class PartitionHistory {
         }
         int expected = nextSequences.getOrDefault(producer, 0);
         // The one known way to a duplicate: the journal has forgotten the producer, and all its messages are deleted.
-        boolean hasLeftNoTrace = mayForgetProducers && latestOffsets.getOrDefault(producer, 0L) < startOffset;
+        boolean hasLeftNoTrace = mayForgetProducers && endOffsets.getOrDefault(producer, 0L) <= startOffset;
         if (hasLeftNoTrace && hasCommitted(content)) {
             derailed.add(producer);
         } else if (content.sequence() != expected) {
@@ -103,7 +103,7 @@ final class PartitionHistory {
                     "%s was duplicated or reordered: sequence %d, not %d", attempt, content.sequence(), expected);
         }
         expectSequence(producer, content.sequence() + content.records());
-        latestOffsets.put(producer, nextOffset);
+        endOffsets.put(producer, nextOffset + content.records());
         idempotent.add(content);
     }
 

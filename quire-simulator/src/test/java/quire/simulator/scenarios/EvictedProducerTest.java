@@ -89,6 +89,16 @@ class EvictedProducerTest {
     }
 
     @Test
+    void aRetryIsRecognisedWhileAPartOfItsOriginalIsRetained() {
+        var three = new Content("paid", 3, 25, 0);
+        orders.produce(three).awaitAcknowledged();
+        pushOut();
+        cluster.await(orders.trimVia(orders.leader(), 2));
+
+        assertThat(orders.produce(three).awaitAcknowledged()).isZero();
+    }
+
+    @Test
     @ExpectedToFail("With its row and all its messages gone, nothing tells its retry from a new batch")
     void aRetryIsNoDuplicateThoughAllItsProducersMessagesAreDeleted() {
         write(0, 1);
