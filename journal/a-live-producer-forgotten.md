@@ -16,7 +16,8 @@ before its neighbours' silent producers did, and a handoff made all its rows loo
 **Tests.** `ForgottenProducerTest`, `EvictedProducerTest` and `RetryAfterMoveTest`. The simulator checks forgotten producers like any others.
 
 **Cost.** While a table overflows, some producers' first batches wait for a search, which their tenant's `bytes-out` pays for. On a busy
-partition that can be minutes of its log. A partition that has had producers evicted takes up to 500 bytes more. Checkpoints and the
+partition that can be minutes of its log. With a slow disk under the leader, eight reads of eight stretches once held such a producer
+up for over 10 s in the simulator, so stretches that lie close together are read in one go. A partition that has had producers evicted takes up to 500 bytes more. Checkpoints and the
 peer port have new versions.
 
 **What failed.** A joined stretch first kept the *shortest* of its producers' unbroken runs. In 3 of 3,000 schedules a Java producer's stored

@@ -20,6 +20,7 @@ final class LogSearch {
 
     private static final int READ_BYTES = 256 << 10;
     private static final int FIRST_STEP_BACK = 16;
+    private static final int NEAR_OFFSETS = 128;
 
     private record Range(long from, long end) {}
 
@@ -62,7 +63,13 @@ final class LogSearch {
     static LogSearch forProducer(ProducedBatch write, List<ForgottenStretch> stretches) {
         long producerId = Batches.producerId(write.batch());
         var search = new LogSearch(write, batch -> Batches.producerId(batch) == producerId);
-        stretches.forEach(stretch -> search.unread.push(new Range(stretch.startOffset(), stretch.endOffset())));
+        for (ForgottenStretch stretch : stretches) {
+            // One read is likely to cover both, and on a slow disk it is the number of reads that counts.
+            boolean isNear = !search.unread.isEmpty()
+                    && stretch.startOffset() - search.unread.getFirst().end() < NEAR_OFFSETS;
+            search.unread.push(
+                    new Range(isNear ? search.unread.pop().from() : stretch.startOffset(), stretch.endOffset()));
+        }
         return search;
     }
 
