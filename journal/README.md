@@ -209,3 +209,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-producer-older-than-a-forgotten-name](a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
 - [moves-reorder-plain-producers](moves-reorder-plain-producers.md): open, since such batches carry no sequence
 - [a-state-too-large-to-send](a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
+- [read-errors-during-an-accepted-loss](read-errors-during-an-accepted-loss.md): what is set aside waits for errors to pass

@@ -16,6 +16,6 @@ took a reused id as proof that all earlier pieces had expired, which holds only 
 
 Keeping the pieces in their journals, merely unlisted, would have copied nothing. But their ids come round, and an operator would have needed new ways to list, read and free them.
 
-**Cost.** A field in `SealedPiece`. The copy needs free space, and the piece, the audit or the damaged journal waits for it. In a healthy journal it also waits until every batch can be read: a first version skipped what had been unreadable for 5 s, and lost messages to read errors that passed. Only a replica that no other can mend still does that.
+**Cost.** A field in `SealedPiece`. The copy needs free space, and the piece, the audit or the damaged journal waits for it. In a healthy journal it also waits until every batch can be read: a first version skipped what had been unreadable for 5 s, and lost messages to read errors that passed. A replica that no other can mend [has to skip in the end](read-errors-during-an-accepted-loss.md).
 
 **Tests.** `AuditKeepsIntactMessagesTest`, `GivenUpCommandTest`, and the only copy's story in `DiskTroubleTest`. `LostRoutesTest` had expected an intact message to be erased, and now expects it kept.

@@ -1,7 +1,9 @@
 package quire.broker.catchup;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class DamageTrimmer {
     private final Salvage salvage;
     private final MaintenanceQueue maintenance;
     private final Executor engine;
+    private final Set<OffsetRange> knownBeforeLoss = new HashSet<>();
 
     public DamageTrimmer(
             LocalJournal journal,
@@ -51,8 +54,11 @@ public final class DamageTrimmer {
 
     /** The same damage is reported again whenever another replica asks for it. */
     public void onDamaged(OffsetRange damaged) {
-        var before = new OffsetRange(damaged.partitionId(), 0, damaged.from());
-        if (!isCalledFor(damaged) || !salvage.isSetAside(journal.id(), before)) {
+        if (!journal.row().isChosenAfterLoss(journal.self().node())) {
+            knownBeforeLoss.add(damaged);
+            return;
+        }
+        if (!isCalledFor(damaged) || !salvage.isSetAside(journal.id(), worthKeeping(damaged))) {
             return;
         }
         TrimPoint point = TrimPoint.at(journal.replica(), damaged.partitionId(), damaged.to());
@@ -64,6 +70,19 @@ public final class DamageTrimmer {
                 // The store reports that too.
             }
         });
+    }
+
+    /** All damage that has been reported is mended or gone. */
+    void onMended() {
+        knownBeforeLoss.clear();
+    }
+
+    /** The operator has given up the damage that was known. What shows only now may be read errors that pass. */
+    private OffsetRange worthKeeping(OffsetRange damaged) {
+        long id = damaged.partitionId();
+        long from = CopySource.comingStarts(journal.replica()).getOrDefault(id, 0L);
+        long to = knownBeforeLoss.contains(damaged) ? damaged.from() : damaged.to();
+        return new OffsetRange(id, Math.min(from, to), to);
     }
 
     private boolean isCalledFor(OffsetRange damaged) {

@@ -53,6 +53,9 @@ public final class ReplicaRepair {
     public boolean onBatches(CopyMessage.SomeBatches batches) {
         // A deleted partition's batches would be taken for a catch-up's, and be kept for an install that never comes.
         boolean helped = puller.onBatches(batches, journal.replica().state()::hasApplied) >= 0;
+        if (!isUnderWay()) {
+            trimmer.onMended();
+        }
         if (helped) {
             ticksWithoutHelp = 0;
             puller.pull(() -> REPLIES_PER_REQUEST);

@@ -141,7 +141,7 @@ public final class Retention {
     /** Nobody asked for a forgotten topic to be deleted, so it is set aside first. It stays due until then. */
     private boolean mayDelete(Partition gone) {
         return !catalog.isForgotten(Topic.numberOf(gone.id()))
-                || salvage.isSetAside(journal.id(), new OffsetRange(gone.id(), 0, Long.MAX_VALUE));
+                || salvage.isSetAsideWhole(journal.id(), new OffsetRange(gone.id(), 0, Long.MAX_VALUE));
     }
 
     /** Only after accepted loss: the entries that trimmed these are gone, but so are the batches. */

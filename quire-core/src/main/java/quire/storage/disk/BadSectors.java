@@ -9,25 +9,29 @@ public final class BadSectors {
 
     private BadSectors() {}
 
-    public static void readAround(Disk disk, String name, long position, ByteBuffer into) throws IOException {
+    /** Returns whether it had to read any zeros. */
+    public static boolean readAround(Disk disk, String name, long position, ByteBuffer into) throws IOException {
         int start = into.position();
         if (tryRead(disk, name, position, into)) {
-            return;
+            return false;
         }
         // Page by page, which loses as little as may be, and gives a passing fault a second chance.
         into.position(start);
+        boolean hasFailed = false;
         for (long at = position; into.hasRemaining(); ) {
             ByteBuffer page =
                     into.slice(into.position(), Math.min(into.remaining(), PAGE_BYTES - (int) (at % PAGE_BYTES)));
             if (!tryRead(disk, name, at, page)) {
                 page.clear().put(new byte[page.capacity()]);
+                hasFailed = true;
             }
             into.position(into.position() + page.position());
             at += page.position();
             if (page.hasRemaining()) {
-                return;
+                break;
             }
         }
+        return hasFailed;
     }
 
     private static boolean tryRead(Disk disk, String name, long position, ByteBuffer into) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import quire.storage.StoreConfig;
 
@@ -29,6 +30,7 @@ public final class ReservedSpaceDisk implements Disk {
     private final Disk disk;
     private final Predicate<String> isForCheckpoint;
     private final int pieceBytes;
+    private final AtomicLong readErrors = new AtomicLong();
     private int pieces;
     /** So many more of them are for checkpoints alone, since a whole one needs room beside the old. */
     private int statePieces;
@@ -164,7 +166,14 @@ public final class ReservedSpaceDisk implements Disk {
 
     @Override
     public void read(String name, long position, ByteBuffer into) throws IOException {
-        BadSectors.readAround(disk, name, position, into);
+        if (BadSectors.readAround(disk, name, position, into)) {
+            readErrors.incrementAndGet();
+        }
+    }
+
+    /** How many reads the device has refused, which unlike wrong bytes may pass. */
+    public long readErrors() {
+        return readErrors.get();
     }
 
     @Override

@@ -89,6 +89,10 @@ public final class IndexRebuild {
                 || unread.entrySet().stream().anyMatch(file -> !file.getValue().equals(contents.gapsIn(file.getKey())));
     }
 
+    public boolean hasIndexedAllItCan() {
+        return index.health().level() != IndexHealth.Level.INDEX_INCOMPLETE && !isBehind();
+    }
+
     private boolean retry(StoreSnapshot snapshot) throws IOException {
         if (left.isEmpty() && !unread.isEmpty() && (snapshot.nowMillis() >= retryAtMillis || isBehind())) {
             left.addAll(unread.keySet());

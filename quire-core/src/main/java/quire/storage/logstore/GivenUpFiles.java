@@ -16,8 +16,8 @@ import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
 import quire.partition.Partition;
 import quire.storage.Replica;
-import quire.storage.disk.Disk;
 import quire.storage.disk.DiskFullException;
+import quire.storage.disk.ReservedSpaceDisk;
 import quire.storage.log.StoreSnapshot;
 import quire.storage.reclaim.SpaceGauge;
 import quire.storage.replica.PartitionReader;
@@ -33,8 +33,17 @@ final class GivenUpFiles {
     private static final String PREFIX = "given-up-";
     private static final String UNFINISHED = ".part";
 
-    /** Even where damage is expected, a read error may pass. */
+    /** Ends the name of a file from which something had to be left out. */
+    private static final String WITH_GAPS = "-with-gaps";
+
+    /** For bytes that the device reads, and that are wrong. */
     private static final long PATIENCE_MILLIS = 5_000;
+
+    /** Read errors may pass. But a sector that is gone for good mustn't keep a journal waiting for ever. */
+    private static final long READ_ERROR_PATIENCE_MILLIS = 600_000;
+
+    /** Within this time of the last read error, the index has taken in what it couldn't read before. */
+    private static final long SETTLING_MILLIS = 60_000;
 
     private static final long NOT_FAILING = Long.MIN_VALUE;
 
@@ -48,6 +57,7 @@ final class GivenUpFiles {
         long length;
         long failingSinceMillis = NOT_FAILING;
         boolean hasAskedForRoom;
+        boolean hasGaps;
 
         Copy(Replica replica, OffsetRange range, String partitionName, long expectedBytes, boolean skipsDamage) {
             this.replica = replica;
@@ -59,15 +69,17 @@ final class GivenUpFiles {
         }
     }
 
-    private final Disk disk;
+    private final ReservedSpaceDisk disk;
     private final SpaceGauge gauge;
     private final int stepBytes;
     private final Set<String> files = ConcurrentHashMap.newKeySet();
     private final Map<String, Copy> copies = new ConcurrentSkipListMap<>();
     private volatile LongPredicate isDeleted = _ -> false;
     private volatile boolean isSweepDue = true;
+    private long readErrorsSeen;
+    private long settledAtMillis = Long.MIN_VALUE;
 
-    GivenUpFiles(Disk disk, SpaceGauge gauge, int stepBytes, Set<String> listing) {
+    GivenUpFiles(ReservedSpaceDisk disk, SpaceGauge gauge, int stepBytes, Set<String> listing) {
         this.disk = disk;
         this.gauge = gauge;
         this.stepBytes = stepBytes;
@@ -87,12 +99,16 @@ final class GivenUpFiles {
         // After a loss the same offsets hold other messages, of a later epoch, and a second loss may give those up too.
         String name = PREFIX + held.id() + "-" + from + "-" + (to - 1) + "-e" + held.lastEpoch();
         double share = (double) (to - from) / (held.nextOffset() - held.startOffset());
-        if (!files.contains(name)) {
+        if (!isDone(name, skipsDamage)) {
             var range = new OffsetRange(held.id(), from, to);
             copies.putIfAbsent(
                     name, new Copy(replica, range, partitionName, (long) (share * held.retainedBytes()), skipsDamage));
         }
-        return files.contains(name);
+        return isDone(name, skipsDamage);
+    }
+
+    private boolean isDone(String name, boolean skipsDamage) {
+        return files.contains(name) || (skipsDamage && files.contains(name + WITH_GAPS));
     }
 
     void erase(LongPredicate ofDeletedTopic) {
@@ -100,20 +116,32 @@ final class GivenUpFiles {
         isSweepDue = true;
     }
 
-    /** Returns whether it did anything. */
-    boolean step(StoreSnapshot snapshot) throws IOException {
+    /**
+     * Returns whether it did anything.
+     *
+     * @param isIndexWhole until it is, intact batches may seem to be missing
+     */
+    boolean step(StoreSnapshot snapshot, boolean isIndexWhole) throws IOException {
+        noteReadErrors(snapshot.nowMillis());
         if (isSweepDue) {
             isSweepDue = false;
             sweep();
         }
         for (var copy : copies.entrySet()) {
-            if (files.contains(copy.getKey())) {
+            if (isDone(copy.getKey(), copy.getValue().skipsDamage)) {
                 copies.remove(copy.getKey());
-            } else if (advance(copy.getKey(), copy.getValue(), snapshot.nowMillis())) {
+            } else if (advance(copy.getKey(), copy.getValue(), snapshot.nowMillis(), isIndexWhole)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private void noteReadErrors(long nowMillis) {
+        if (readErrorsSeen != disk.readErrors()) {
+            readErrorsSeen = disk.readErrors();
+            settledAtMillis = nowMillis + SETTLING_MILLIS;
+        }
     }
 
     private void sweep() throws IOException {
@@ -127,14 +155,14 @@ final class GivenUpFiles {
         }
     }
 
-    private boolean advance(String name, Copy copy, long nowMillis) throws IOException {
+    private boolean advance(String name, Copy copy, long nowMillis, boolean isIndexWhole) throws IOException {
         try {
             if (isDeleted.test(copy.range.partitionId())) {
                 abandon(name);
             } else if (copy.length == 0) {
                 return begin(name, copy);
             } else if (copy.offset < copy.range.to()) {
-                return copySome(name, copy, nowMillis);
+                return copySome(name, copy, nowMillis, isIndexWhole);
             } else {
                 finish(name, copy);
             }
@@ -162,13 +190,13 @@ final class GivenUpFiles {
         return true;
     }
 
-    private boolean copySome(String name, Copy copy, long nowMillis) throws IOException {
+    private boolean copySome(String name, Copy copy, long nowMillis, boolean isIndexWhole) throws IOException {
         List<CommittedBatch> batches;
         try {
             batches = copy.replica.read(
                     new OffsetRange(copy.range.partitionId(), copy.offset, copy.range.to()), stepBytes);
         } catch (IOException unreadable) {
-            return stepOver(unreadable, copy, nowMillis);
+            return isIndexWhole && stepOver(unreadable, copy, nowMillis);
         }
         if (batches.isEmpty()) {
             // It has been trimmed or dropped meanwhile. Whoever still cares asks for what is left.
@@ -185,9 +213,12 @@ final class GivenUpFiles {
     private boolean stepOver(IOException unreadable, Copy copy, long nowMillis) {
         if (copy.failingSinceMillis == NOT_FAILING) {
             copy.failingSinceMillis = nowMillis;
+            LOG.warn("Setting {} aside waits for offset {}, which can't be read", copy.partitionName, copy.offset);
         }
+        noteReadErrors(nowMillis);
+        long patience = nowMillis < settledAtMillis ? READ_ERROR_PATIENCE_MILLIS : PATIENCE_MILLIS;
         if (!copy.skipsDamage
-                || nowMillis - copy.failingSinceMillis < PATIENCE_MILLIS
+                || nowMillis - copy.failingSinceMillis < patience
                 || !(unreadable instanceof PartitionReader.Missing missing)) {
             return false;
         }
@@ -198,6 +229,7 @@ final class GivenUpFiles {
                 next - 1,
                 copy.partitionName);
         copy.offset = next;
+        copy.hasGaps = true;
         copy.failingSinceMillis = NOT_FAILING;
         return true;
     }
@@ -209,18 +241,17 @@ final class GivenUpFiles {
 
     private void finish(String name, Copy copy) throws IOException {
         disk.sync(name + UNFINISHED);
-        disk.rename(name + UNFINISHED, name);
+        String file = copy.hasGaps ? name + WITH_GAPS : name;
+        disk.rename(name + UNFINISHED, file);
         disk.syncDirectory();
-        files.add(name);
+        files.add(file);
         copies.remove(name);
-        // Its topic may have been deleted since the last look.
-        isSweepDue = true;
         LOG.warn(
                 "Offsets {} to {} of {} are set aside as {} in {}. Read them with `quire journal given-up`, then delete the file.",
                 copy.range.from(),
                 copy.range.to() - 1,
                 copy.partitionName,
-                name,
+                file,
                 disk);
     }
 
