@@ -1,8 +1,10 @@
 package quire.simulator;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
@@ -18,14 +20,12 @@ final class Operator {
     private static final int MAX_PARTITIONS = 14;
     private static final int LARGE_CALL_COMMANDS = 1500;
 
-    /** Each leaves a setting that all later commands rewrite, so the rare schedule with a thousand would run for many minutes. */
-    private static final int MAX_LARGE_CALLS = 100;
-
     /** How long a journal is seen without a leader, with every node that can be running, before loss is accepted. */
     private static final long PATIENCE = 8 * World.SECOND;
 
     private final SimulatedCluster cluster;
     private final World world;
+    private final Set<String> spentKeys = new HashSet<>();
     private int topics;
     private int calls;
     private boolean expectsLoss;
@@ -75,20 +75,24 @@ final class Operator {
 
     /** A call that takes several requests and commits. Whatever befalls them, its last word must be the one that stays. */
     void alterAgainAndAgain() {
-        if (calls == MAX_LARGE_CALLS) {
-            return;
-        }
         SimulatedNode node = world.oneOf(cluster.nodes());
         Topic topic = world.oneOf(cluster.partitions()).topic();
         String key = "call" + calls++;
+        // Every command rewrites all of a topic's settings, so they mustn't pile up.
+        List<String> spent = topic.settings().keySet().stream()
+                .filter(spentKeys::contains)
+                .sorted()
+                .toList();
         List<AdminCommand> commands = IntStream.rangeClosed(1, LARGE_CALL_COMMANDS)
-                .<AdminCommand>mapToObj(
-                        i -> new AdminCommand.ConfigureTopic(topic.number(), Map.of(key, "" + i), List.of()))
+                .<AdminCommand>mapToObj(i -> new AdminCommand.ConfigureTopic(
+                        topic.number(), Map.of(key, "" + i), i == 1 ? spent : List.of()))
                 .toList();
         if (node.isRunning()) {
             node.broker().administer(commands, 5000).thenAccept(results -> {
                 if (results.stream().allMatch(AdminResult::isOk)) {
                     world.after(World.SECOND, () -> checkSetting(topic.number(), key));
+                } else {
+                    spentKeys.add(key);
                 }
             });
         }
@@ -101,6 +105,7 @@ final class Operator {
                     "a confirmed call left %s of %s at %s",
                     key, topic, topic.settings().get(key));
         }
+        spentKeys.add(key);
     }
 
     void addNode() {

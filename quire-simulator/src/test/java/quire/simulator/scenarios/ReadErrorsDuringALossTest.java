@@ -76,7 +76,9 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
     /** A second run undoes the first. */
     private static Runnable bitFlipsOn(List<SimulatedNode> nodes) {
         Map<SimulatedNode, String> files = nodes.stream()
-                .collect(Collectors.toMap(node -> node, node -> node.filesHolding("%500d".formatted(20)).getFirst()));
+                .collect(Collectors.toMap(
+                        node -> node,
+                        node -> node.filesHolding("%500d".formatted(20)).getFirst()));
         return () -> nodes.forEach(node -> node.damageDisk(disk -> {
             disk.flipBit(requireNonNull(files.get(node)), 4000);
             return "flipped a bit";
