@@ -49,7 +49,7 @@ final class ControllerMessageHandler {
             case ControlMessage.Recall recall -> feed.onRecall(from.node(), recall.digests());
             case ControlMessage.Offer offer -> feed.onOffer(from.node(), offer);
             case ControlMessage.Rejection rejection -> notices.onRejection(rejection);
-            case ControlMessage.IdClaimed claim -> onIdClaimed(from.node(), claim);
+            case ControlMessage.IdClaimed claim -> onIdClaimed(claim);
             case ControlMessage.Outset outset -> feed.onOutset(outset);
             case ControlMessage.Commit(byte[] changeSet) -> feed.onCommit(from.node(), changeSet);
             case ControlMessage.Backlog backlog -> feed.onBacklog(backlog);
@@ -70,13 +70,15 @@ final class ControllerMessageHandler {
     }
 
     /** A node that is leaving, or may itself have been replaced, doesn't stand in the other's way. */
-    private void onIdClaimed(int voter, ControlMessage.IdClaimed claim) {
+    private void onIdClaimed(ControlMessage.IdClaimed claim) {
         if (feed.isRegistered()
                 && contact.isFresh()
                 && !heartbeat.isStopping()
                 && !claim.address().equals(config.address())) {
             notices.onDuplicate(claim);
-            network.send(voter, new ControlMessage.IdInUse(claim.claimant(), claim.address()));
+            // To all, since the first refusal ends the process, perhaps before the active controller has heard of it.
+            var answer = new ControlMessage.IdInUse(claim.claimant(), claim.address());
+            config.voters().forEach(voter -> network.send(voter, answer));
         }
     }
 }

@@ -36,6 +36,7 @@ public final class DuplicateIdDetector {
     }
 
     public void onHello(Member from, Address address, Topology topology) {
+        refusalTicks.replace(new RefusedProcess(from.node(), address), tick);
         if (topology.node(from.node()) instanceof NodeInfo known
                 && known.isRunning()
                 && !known.address().equals(address)) {

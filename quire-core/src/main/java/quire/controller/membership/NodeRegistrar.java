@@ -12,7 +12,7 @@ import quire.protocol.ControlMessage;
 
 /** The incarnations that have asked to be registered, until the next commit. */
 public final class NodeRegistrar {
-    /** How long a node's id is kept from a process that has been refused as its duplicate. */
+    /** The least time for which a node's id is kept from a refused duplicate, however soon replicas are rebuilt. */
     private static final int RESTART_SECONDS = 20;
 
     private final long clusterId;
@@ -104,10 +104,11 @@ public final class NodeRegistrar {
         if (known.isRunning()) {
             return false;
         }
+        // A restart can take any time, so the id is kept until the cluster has given up on the node's disk anyway.
         if (duplicates.wasRefused(known.id(), asking.hello().address())
-                && detector.heardWithin(known, RESTART_SECONDS)) {
+                && (detector.heardWithin(known, RESTART_SECONDS) || !detector.isGoneForGood(known))) {
             String reason = "this process was refused as a duplicate of node " + known.id() + " at " + known.address()
-                    + ", and replaces it only once that has been gone for " + RESTART_SECONDS + " s";
+                    + ", which may be restarting. It replaces that node once rebuild.grace.seconds have passed, or at once from another port";
             reject(asking, false, reason);
             return false;
         }
