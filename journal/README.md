@@ -211,3 +211,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-state-too-large-to-send](a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
 - [read-errors-during-an-accepted-loss](read-errors-during-an-accepted-loss.md): what is set aside waits for errors to pass
 - [a-duplicate-that-outwaited-a-restart](a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
+- [a-revocation-that-a-node-cannot-hear](a-revocation-that-a-node-cannot-hear.md): open, since such a node must serve through a lost quorum

@@ -10,6 +10,10 @@ the saved image (`CatalogRescue`). It takes only the safer choice: the longer re
 that has topics. So a copy that is old, damaged or from another fork can't delete anything or let anybody in. A topic number that some tenure skipped
 belongs to a forgotten topic, whose partitions are set aside before they are deleted.
 
+At first those files outlasted their tenant's deletion, since nothing knew whose they were. The same commit now records each forgotten number's
+tenant and topic (`ForgottenTopics`), and deleting either makes it a deleted number. That costs some 30 bytes of metadata for each, in every snapshot and at
+every node's start. A tenant that was deleted and created again in the lost history is left out: its predecessor comes back, and deleting that again must not erase its messages.
+
 **Not taken.** Locking every login and stopping retention until an operator confirms needs no witness. But it shuts out all tenants and fills
 the disks after every loss, to cover a change of the last seconds. So that case stays, as a known issue: nodes save their catalogs 2 s after the
 last change, and the controllers confirm a change without waiting for that.

@@ -26,6 +26,7 @@ public final class Catalog {
     private record Owned(String tenant, long number) {}
 
     private final Tenants tenants = new Tenants();
+    private final ForgottenTopics forgotten = new ForgottenTopics();
     private final NavigableSet<Owned> byTenant =
             new ConcurrentSkipListSet<>(Comparator.comparing(Owned::tenant).thenComparingLong(Owned::number));
     private final Map<String, Topic> byName = new ConcurrentHashMap<>();
@@ -46,6 +47,10 @@ public final class Catalog {
 
     public Tenants tenants() {
         return tenants;
+    }
+
+    public ForgottenTopics forgotten() {
+        return forgotten;
     }
 
     /** Costs nothing for other tenants' topics. */
@@ -130,7 +135,8 @@ public final class Catalog {
 
     /** Whether such a topic was never deleted, but made in a history that the controllers have lost. */
     public boolean isForgotten(long topicNumber) {
-        return skips.stream().anyMatch(skip -> skip.from() <= topicNumber && topicNumber < skip.to());
+        return !forgotten.isDeleted(topicNumber)
+                && skips.stream().anyMatch(skip -> skip.from() <= topicNumber && topicNumber < skip.to());
     }
 
     /** Before the next number passes them, so that no reader takes one for a deleted topic's. */

@@ -39,6 +39,8 @@ public sealed interface Change {
     /** Every leader has heard of all deletions of topics but the latest so many. */
     record ForgetDeletedNames(int kept) implements Change {}
 
+    record PutForgotten(ForgottenTopics.Owner owner) implements Change {}
+
     Kinds<Change> KINDS = new Kinds<Change>("metadata change")
             .add(0, Founded.class, (m, out) -> out.int64(m.clusterId()), in -> new Founded(in.int64()))
             .add(
@@ -99,6 +101,11 @@ public sealed interface Change {
                     PutAudit.class,
                     (m, out) -> out.struct(m.audit(), PieceAudit::write),
                     in -> new PutAudit(in.struct(PieceAudit::read)))
+            .add(
+                    37,
+                    PutForgotten.class,
+                    (m, out) -> out.struct(m.owner(), ForgottenTopics.Owner::write),
+                    in -> new PutForgotten(in.struct(ForgottenTopics.Owner::read)))
             .add(
                     30,
                     ForgetDeletedNames.class,

@@ -127,7 +127,12 @@ public final class ClusterState {
                 case Change.ForgetDeletedNames(int kept) -> catalog.forgetDeletedNames(kept);
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
-                case Change.RemoveTenant(String name) -> catalog.tenants().remove(name);
+                case Change.RemoveTenant(String name) -> {
+                    catalog.tenants().remove(name);
+                    catalog.countDeletions(catalog.forgotten().delete(name, _ -> true));
+                }
+                case Change.PutForgotten(ForgottenTopics.Owner owner) ->
+                    catalog.forgotten().add(owner);
                 case Change.PutReceipt(Receipt receipt) -> receipts.add(receipt);
                 case Change.PutAudit put -> audit = put.audit();
                 default -> {}
@@ -141,6 +146,9 @@ public final class ClusterState {
     private void removeTopic(long number, Observer observer) {
         catalog.countDeletions(1);
         Topic removed = catalog.remove(number);
+        if (removed != null) {
+            catalog.forgotten().delete(removed.tenant(), owner -> owner.topic() == number);
+        }
         observer.topicChanged(removed, null);
         List<Route> gone = removed == null ? List.of() : catalog.storedRoutesOf(removed);
         publish(topology(), routing.routes().without(gone), gone);
@@ -212,7 +220,8 @@ public final class ClusterState {
                                 .struct(catalog, catalogWriter)
                                 .structs(included.all(), Receipt::write)
                                 .struct(audit, PieceAudit::write)
-                                .list(List.copyOf(retiredNodes), (node, o) -> o.int32(node)))
+                                .list(List.copyOf(retiredNodes), (node, o) -> o.int32(node))
+                                .struct(catalog.forgotten(), ForgottenTopics::write))
                 .toArray();
     }
 
@@ -252,6 +261,7 @@ public final class ClusterState {
         receipts = Receipts.of(in.structs(Receipt::read));
         audit = in.struct(PieceAudit::read);
         retiredNodes = Collections.unmodifiableSet(new TreeSet<>(in.list(ByteReader::int32)));
+        in.struct(catalog.forgotten()::advanceTo);
         version = newVersion;
         return true;
     }

@@ -14,6 +14,7 @@ import quire.model.AdminCommand;
 import quire.model.Batches;
 import quire.model.ByteWriter;
 import quire.model.Change;
+import quire.model.ForgottenTopics;
 import quire.model.JournalRequest;
 import quire.model.JournalRow;
 import quire.model.Kinds;
@@ -72,7 +73,10 @@ final class Samples {
             CatalogRows catalog,
             List<Receipt> receipts,
             PieceAudit audit,
-            List<Integer> retiredNodes) {}
+            List<Integer> retiredNodes,
+            Forgotten forgotten) {}
+
+    record Forgotten(List<ForgottenTopics.Owner> owners, List<Long> deleted) {}
 
     final Set<Class<?>> recordsMet = new HashSet<>();
     private final int listItems;

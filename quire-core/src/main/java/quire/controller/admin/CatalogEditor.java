@@ -134,6 +134,10 @@ final class CatalogEditor {
                 .toList();
     }
 
+    boolean hasForgottenTopicsOf(String tenant) {
+        return catalog.forgotten().hasAnyOf(tenant);
+    }
+
     private AdminResult checkRoom(String topic, int had, int wanted) {
         return PartitionLimits.check(
                 topic, had, wanted, partitionCount, this::partitionsOf, catalog.tenants(), pending.topology());

@@ -88,7 +88,7 @@ final class TenantEditor {
                             .formatted(MAX_TOPICS_DELETED, name, owned.size()));
         }
         owned.forEach(topic -> topics.delete(topic.number()));
-        if (current(name) != null || !owned.isEmpty()) {
+        if (current(name) != null || !owned.isEmpty() || topics.hasForgottenTopicsOf(name)) {
             edited.put(name, Tenant.afterDeletion(name, idOf(name)));
             pending.add(new Change.RemoveTenant(name));
         }

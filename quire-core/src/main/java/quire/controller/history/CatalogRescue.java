@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,7 @@ import quire.controller.commit.PendingCommit;
 import quire.model.Catalog;
 import quire.model.CatalogImage;
 import quire.model.Change;
+import quire.model.ForgottenTopics;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.Quota;
@@ -23,7 +25,8 @@ import quire.protocol.ControlMessage;
 
 /**
  * Keeps old metadata from deleting messages or letting anybody back in. Before an era begins, it asks the nodes that knew the
- * lost history for their catalogs, and takes from them whatever is the safer choice. It takes nothing else, since a node's
+ * lost history for their catalogs, and takes from them whatever is the safer choice, and whose the forgotten topics were. It takes
+ * nothing else, since a node's
  * copy may be older than the controllers' in places, or from another fork.
  */
 public final class CatalogRescue {
@@ -38,6 +41,7 @@ public final class CatalogRescue {
     private final Set<Integer> awaited = new TreeSet<>();
     private final Map<Long, Topic> topics = new TreeMap<>();
     private final Map<String, Tenant> tenants = new TreeMap<>();
+    private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
     private List<byte[]> digests = List.of();
     private int ticksWaited;
 
@@ -48,9 +52,6 @@ public final class CatalogRescue {
 
     /** Asks those that are yet to be asked. Returns whether all have answered, or have had their time. */
     public boolean hasHeard(List<NodeHello> witnesses) {
-        if (catalog.topics().isEmpty() && catalog.tenants().rows().isEmpty()) {
-            return true;
-        }
         for (NodeHello witness : witnesses) {
             if (asked.isEmpty()) {
                 digests = CatalogImage.of(catalog).digests();
@@ -88,7 +89,31 @@ public final class CatalogRescue {
                     .filter(row -> row.name().equals(Tenant.DEFAULTS))
                     .forEach(this::takeFrom);
             rows.tenants().forEach(this::takeFrom);
+            noteOwners(rows);
         }
+    }
+
+    private void noteOwners(CatalogImage.Rows rows) {
+        Set<String> namesakes = rows.tenants().stream()
+                .filter(this::isNamesake)
+                .map(Tenant::name)
+                .collect(Collectors.toSet());
+        for (Topic topic : rows.topics()) {
+            if (!namesakes.contains(topic.tenant())) {
+                topic.numbers()
+                        .filter(number -> number >= catalog.nextTopicNumber() || catalog.isForgotten(number))
+                        .forEach(number ->
+                                owners.put(number, new ForgottenTopics.Owner(number, topic.number(), topic.tenant())));
+            }
+        }
+    }
+
+    /** Whether an earlier tenant of its name comes back. The operator will delete that again, and mean nothing of this one's. */
+    private boolean isNamesake(Tenant theirs) {
+        String name = theirs.name();
+        return !theirs.id().owns(catalog.tenants().idOf(name).value())
+                && (catalog.tenants().named(name) != null
+                        || !catalog.topicsOf(name).isEmpty());
     }
 
     private void takeFrom(Topic theirs) {
@@ -165,13 +190,15 @@ public final class CatalogRescue {
         topics.values()
                 .removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed)
                         || committed.settings().equals(row.settings()));
-        Stream.<Change>concat(
-                        tenants.values().stream().map(Change.PutTenant::new),
-                        topics.values().stream().map(Change.PutTopic::new))
+        owners.values().removeIf(catalog.forgotten()::knows);
+        Stream<Change> safer = Stream.concat(
+                tenants.values().stream().map(Change.PutTenant::new),
+                topics.values().stream().map(Change.PutTopic::new));
+        Stream.concat(safer, owners.values().stream().map(Change.PutForgotten::new))
                 .takeWhile(_ -> pending.addedBytes() < BYTES_PER_COMMIT)
                 .forEachOrdered(pending::add);
         asked.clear();
         ticksWaited = 0;
-        return !tenants.isEmpty() || !topics.isEmpty();
+        return !tenants.isEmpty() || !topics.isEmpty() || !owners.isEmpty();
     }
 }

@@ -127,6 +127,91 @@ class OldCatalogTest {
                 .anyMatch(file -> file.startsWith("given-up-"));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void deletingATenantErasesWhatWasSetAsideOfItsForgottenTopics(Loss loss) {
+        cluster.createTopic("kept", 5, Map.of());
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        forget(loss, rollBack, "acme", "unlisted", "bystander");
+
+        SimulatedNode away = cluster.nodes().stream()
+                .filter(node -> !node.filesHolding("secret of acme").isEmpty())
+                .findFirst()
+                .orElseThrow();
+        away.kill();
+        order(new TenantCommand.Delete("acme", true));
+        order(new TenantCommand.Delete("unlisted", true));
+        cluster.compactControllers();
+        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(200));
+
+        assertThat(filesHolding("secret of acme")).isEmpty();
+        assertThat(filesHolding("secret of unlisted")).isEmpty();
+        assertThat(filesHolding("secret of bystander")).anyMatch(file -> file.startsWith("given-up-"));
+    }
+
+    @Test
+    void thatHoldsEvenIfNoControllerHadATopicOrATenant() {
+        forget(Loss.WHILE_NODES_RUN, cluster.backUpControllers(), "acme");
+
+        order(new TenantCommand.Delete("acme", true));
+        cluster.runFor(ofSeconds(200));
+
+        assertThat(filesHolding("secret of acme")).isEmpty();
+    }
+
+    /** The runbook says to delete a tenant again if it has come back. */
+    @Test
+    void deletingAnEarlierTenantOfTheSameNameErasesNothingOfTheLaterOnes() {
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Delete("acme", true));
+        order(new TenantCommand.Create(new Tenant("acme", List.of(SPARE), Map.of()), 200));
+        forget(Loss.WHILE_NODES_RUN, rollBack, "acme");
+
+        order(new TenantCommand.Delete("acme", true));
+        cluster.runFor(ofSeconds(200));
+
+        assertThat(filesHolding("secret of acme")).anyMatch(file -> file.startsWith("given-up-"));
+    }
+
+    @Test
+    void deletingATopicErasesWhatWasSetAsideOfItsForgottenPartitions() {
+        Topic topic = cluster.createTopic("acme.orders", 5, Map.of()).getFirst().topic();
+        Runnable rollBack = cluster.backUpControllers();
+        order(new AdminCommand.GrowTopic(topic.number(), 6));
+        cluster.runFor(ofSeconds(1));
+        cluster.partitions().getLast().produce("secret of the sixth").awaitAcknowledged();
+        forget(Loss.WHILE_NODES_RUN, rollBack);
+        assertThat(filesHolding("secret of the sixth")).anyMatch(file -> file.startsWith("given-up-"));
+
+        order(new AdminCommand.DeleteTopic(topic.number()));
+        cluster.runFor(ofSeconds(200));
+
+        assertThat(filesHolding("secret of the sixth")).isEmpty();
+    }
+
+    private void forget(Loss loss, Runnable rollBack, String... owners) {
+        for (String owner : owners) {
+            cluster.createPartition(owner + ".new")
+                    .produce("secret of " + owner)
+                    .awaitAcknowledged();
+        }
+        cluster.runFor(ofSeconds(5));
+        suffer(loss, rollBack);
+        cluster.runFor(ofSeconds(200));
+        for (String owner : owners) {
+            assertThat(filesHolding("secret of " + owner)).anyMatch(file -> file.startsWith("given-up-"));
+        }
+    }
+
+    private List<String> filesHolding(String text) {
+        return cluster.nodes().stream()
+                .flatMap(node -> node.filesHolding(text).stream())
+                .toList();
+    }
+
     private void order(AdminCommand command) {
         assertThat(cluster.administer(command)).matches(AdminResult::isOk);
     }

@@ -1,0 +1,12 @@
+# A revocation that a node can't hear
+
+**Open.** A login should stop within about a second of its revocation, whatever else is wrong. On a node that hears no controller it doesn't.
+
+**How far it goes.** A leader that is cut off alone loses its journals, so the login gets no partition or group there. One that is cut off together with
+its followers goes on serving them, since the controller has no replica left to elect.
+
+**Why it stays.** Those nodes see exactly what they would if the controllers had stopped, and then healthy journals must go on serving. In both cases
+they get the same messages, so they must do the same, and one of the two promises has to give. A lease on logins would turn every lost quorum into an outage of all tenants.
+To be sure of a revocation while `quire status` shows nodes out of reach, stop those nodes.
+
+**Tests.** `UnheardRevocationTest` has both cases. The second is expected to fail.
