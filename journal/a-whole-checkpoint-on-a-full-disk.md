@@ -15,3 +15,4 @@ no room even so, it deletes every checkpoint file but the one that it read.
 **Cost.** That much more reserve: 60 MB for 150,000 partitions on one node. While whole checkpoints are put off, a restart reads more.
 
 **What is left.** A damaged pair still waits for space if that part of the reserve isn't there, as when the disk filled before it was made.
+That is a known issue, with a test in the same class. Going on with the one sound file would end it; we haven't tried that.

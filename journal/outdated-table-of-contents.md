@@ -10,7 +10,7 @@ the replica, partition and offset that were asked for, and so must batches that 
 or an earlier piece. A start deletes the tables of the segments that it has replayed, and no table's entries count beyond
 its file's end.
 
-**Test.** `OutdatedTableOfContentsTest`.
+**Tests.** `OutdatedTableOfContentsTest`, `RecordChecksTest`, and `HistoryReadTest.aReplicaThatAnswersWithAnother…`.
 
 **Cost.** One header is parsed for each batch that is read; we didn't measure that. After a start, the last segment or two are
 read once more to make their tables.

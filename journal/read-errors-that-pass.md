@@ -20,13 +20,13 @@ We didn't keep "unreadable" apart from "wrong checksum": a cable or a controller
 **Tests.** `PassingReadErrorTest`, and `DamageTest.aDamagedFileStaysUntilItIsMendedAndARestartRemembersWhy`. The simulator had
 only damage that lasts, on one disk at a time. Its schedules now fail reads for a while, on one node or on all.
 
-**Cost.** A file with a batch that no replica can mend keeps its dead bytes, a deleted topic's among them, until that batch
-expires or is given up. That is a known issue. Blanking the dead batches in place would end it, but replay may still need them, and we
-haven't tried it. Rewriting a damaged file takes a look-up for each batch.
+**Cost.** A file with a batch that no replica can mend keeps its dead bytes until that batch expires or is given up. At first that kept a deleted
+topic's messages too. They are now overwritten with zeros (`BatchBlanker`), after a checkpoint has put them out of replay's reach, as `ErasureDuringRepairTest` shows.
+That is the only write into a finished data file. A page that the device refuses to write is tried again at the next sweep or start. Rewriting a damaged file takes a look-up for each batch.
 
 **Two faults of a first attempt.** It had the audit ask for the same batch for ever. While a batch is in the cache, its entry in the memtable
 comes before its mended copy's. For the same reason an audit could pass while the index on disk still lacked a file, so it now waits
 for the rebuild.
 
 **The new fault also found an older bug.** A rebuild read the open segment only as far as the last tick had shown it flushed,
-though the lost run could cover more. A search by time then skipped batches. A rebuild now waits for the next tick.
+though the lost run could cover more. A search by time then skipped batches. A rebuild now waits for the next tick (`IndexRebuildTest`).

@@ -183,12 +183,21 @@ public final class DiskRecovery {
         try {
             return scanner.next();
         } catch (IOException e) {
-            if (!hasEnded) {
+            // If only a bare header fits in the rest of the log, that is its END.
+            boolean mayGoOn = segment.end() - replayedTo > LogRecord.HEADER_BYTES
+                    || provenFlushedAddress > replayedTo
+                    || hasLaterSegment(segment);
+            if (!hasEnded && mayGoOn) {
                 unreadable.note(segment, e);
                 losses.add("part of " + segment + " can't be read");
             }
             return null;
         }
+    }
+
+    private boolean hasLaterSegment(DataFile segment) {
+        return !onDisk.subMap(segment.address() + 1, DataFile.FIRST_SORTED_ADDRESS)
+                .isEmpty();
     }
 
     public Checkpoint checkpoint() {
@@ -237,6 +246,11 @@ public final class DiskRecovery {
 
     public List<JournalTail> tails() {
         return replicas.stream().map(ReplicaReplay::tail).toList();
+    }
+
+    /** Throws if opening the store would give up what a read error hides, unless an operator has allowed that. */
+    public void requireLeaveToSkipUnreadable() throws IOException {
+        unreadable.requireLeave(listing.keySet());
     }
 
     /** Why flushed data may have been lost. Empty after any mere crash. */

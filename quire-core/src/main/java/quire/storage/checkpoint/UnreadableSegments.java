@@ -2,20 +2,26 @@ package quire.storage.checkpoint;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import quire.storage.disk.BadSectors;
 import quire.storage.disk.Disk;
 import quire.storage.log.DataFile;
 import quire.storage.log.DataFiles;
 
-/** The segments in which a recovery needed a sector that it couldn't read. It goes on without, but destroys none of them. */
+/**
+ * The segments in which a recovery needed a sector that it couldn't read. The error may pass, and no other replica may have
+ * what follows, so the store opens without that only with an operator's leave, and destroys none of them.
+ */
 final class UnreadableSegments {
     private static final int COPY_BYTES = 1 << 20;
     private static final String COPY = OrphanFiles.SET_ASIDE + "unfinished";
 
+    private static final String LEAVE = "skip-unreadable-";
+
     private final Disk disk;
-    private final Set<Long> addresses = new LinkedHashSet<>();
+    private final Map<Long, String> names = new TreeMap<>();
 
     UnreadableSegments(Disk disk) {
         this.disk = disk;
@@ -26,7 +32,18 @@ final class UnreadableSegments {
         if (!BadSectors.mayExplain(error) || !(canRead(segment, 0) || canRead(segment, segment.length() - 1))) {
             throw error;
         }
-        addresses.add(segment.address());
+        names.put(segment.address(), segment.name());
+    }
+
+    void requireLeave(Set<String> listing) throws IOException {
+        for (String name : names.values()) {
+            if (!listing.contains(LEAVE + name)) {
+                throw new IOException(("Part of %s in %s can't be read, and may hold acknowledged messages. Nothing was"
+                                + " changed. If the error lasts and every journal has a leader without this node,"
+                                + " create the empty file %s there; see \"Lost disk\" in the runbook.")
+                        .formatted(name, disk, LEAVE + name));
+            }
+        }
     }
 
     private boolean canRead(DataFile segment, long position) {
@@ -39,7 +56,7 @@ final class UnreadableSegments {
 
     /** Sets aside those that are still in use, each leaving a copy of what the store has taken from it. */
     void setAside(DataFiles files) throws IOException {
-        for (long address : addresses) {
+        for (long address : names.keySet()) {
             if (files.holding(address) instanceof DataFile segment && segment.address() == address) {
                 disk.create(COPY);
                 for (long position = 0; position < segment.length(); position += COPY_BYTES) {
@@ -52,6 +69,9 @@ final class UnreadableSegments {
                 disk.syncDirectory();
                 disk.rename(COPY, segment.name());
             }
+        }
+        for (String name : names.values()) {
+            disk.delete(LEAVE + name);
         }
     }
 }

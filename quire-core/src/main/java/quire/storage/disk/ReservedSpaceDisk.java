@@ -31,6 +31,7 @@ public final class ReservedSpaceDisk implements Disk {
     private final Predicate<String> isForCheckpoint;
     private final int pieceBytes;
     private final AtomicLong readErrors = new AtomicLong();
+    private final AtomicLong checkpointSyncs = new AtomicLong();
     private int pieces;
     /** So many more of them are for checkpoints alone, since a whole one needs room beside the old. */
     private int statePieces;
@@ -184,6 +185,14 @@ public final class ReservedSpaceDisk implements Disk {
     @Override
     public void sync(String name) throws IOException {
         disk.sync(name);
+        if (isForCheckpoint.test(name)) {
+            checkpointSyncs.incrementAndGet();
+        }
+    }
+
+    /** Shows that a checkpoint is getting somewhere, though it is all one task. */
+    public long checkpointSyncs() {
+        return checkpointSyncs.get();
     }
 
     @Override

@@ -37,7 +37,7 @@ import quire.storage.index.IndexEntry;
  * @param bytes exactly the record, from index 0, unless it was made by {@link #withoutMessages}
  */
 public record LogRecord(long address, ByteBuffer bytes) {
-    static final int HEADER_BYTES = 17;
+    public static final int HEADER_BYTES = 17;
     public static final int BATCH_HEADER_BYTES = IndexEntry.RECORD_HEADER_BYTES;
 
     private static final int LENGTH_AT = 4;

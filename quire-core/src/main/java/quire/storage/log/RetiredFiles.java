@@ -19,6 +19,8 @@ public final class RetiredFiles {
     private final List<String> names = new ArrayList<>();
     private volatile long bytes;
     private volatile long takenBytes;
+    private long checkpointsBegun;
+    private long checkpointsDone;
 
     public RetiredFiles(Disk disk, SpareSegments spares) {
         this.disk = disk;
@@ -35,6 +37,16 @@ public final class RetiredFiles {
         bytes += length + 1;
     }
 
+    /** Asks for a checkpoint as a retired file does, for a part of one. Returns what to give to {@link #isDurable}. */
+    public long requestCheckpoint() {
+        bytes += 1;
+        return checkpointsBegun + 1;
+    }
+
+    public boolean isDurable(long checkpoint) {
+        return checkpointsDone >= checkpoint;
+    }
+
     /** Roughly. Any thread may ask; it is zero only when there are no files. */
     public long bytes() {
         return bytes;
@@ -44,6 +56,7 @@ public final class RetiredFiles {
         Taken taken = new Taken(List.copyOf(dataFiles), List.copyOf(names));
         dataFiles.clear();
         names.clear();
+        checkpointsBegun++;
         takenBytes = bytes;
         bytes = 0;
         return taken;
@@ -58,6 +71,7 @@ public final class RetiredFiles {
             disk.delete(name);
         }
         takenBytes = 0;
+        checkpointsDone = checkpointsBegun;
     }
 
     /** Includes those taken but not yet deleted. */

@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.OffsetRange;
-import quire.model.Ticks;
 import quire.storage.Replica;
 import quire.storage.Store;
 import quire.storage.StoreConfig;
@@ -17,6 +16,7 @@ import quire.storage.StoreStats;
 import quire.storage.StoreThreads;
 import quire.storage.checkpoint.Checkpointer;
 import quire.storage.disk.Disk;
+import quire.storage.disk.ReservedSpaceDisk;
 import quire.storage.log.LogWriter;
 import quire.storage.log.StoreIdentity;
 import quire.storage.reclaim.SpaceGauge;
@@ -31,11 +31,10 @@ public final class LogStore implements Store {
     /** How many checkpoints' worth of log may pile up, which bounds both a restart and the memtables. */
     private static final int MAX_CHECKPOINTS_BEHIND = 6;
 
-    private static final int STALLED_AFTER_TICKS = 2 * Ticks.PER_SECOND;
     private static final Logger LOG = LoggerFactory.getLogger(LogStore.class);
 
     private final StoreConfig config;
-    private final Disk disk;
+    private final ReservedSpaceDisk disk;
     private final long diskId;
     private final long finishedRun;
     private final TaskRunner tasks;
@@ -47,8 +46,7 @@ public final class LogStore implements Store {
     private final TopicEraser eraser;
     private final GivenUpFiles givenUp;
     private final Supplier<StoreStats> stats;
-    private long lastReplayWork;
-    private long ticksBehind;
+    private final StallWatch stall = new StallWatch();
 
     /** Recovers what the disk holds, and blocks while it does. The store owns the disk from now on. */
     public static LogStore open(Disk disk, StoreConfig config, StoreThreads threads, RandomGenerator random)
@@ -63,7 +61,7 @@ public final class LogStore implements Store {
 
     LogStore(
             StoreConfig config,
-            Disk disk,
+            ReservedSpaceDisk disk,
             long diskId,
             long finishedRun,
             TaskRunner tasks,
@@ -159,9 +157,9 @@ public final class LogStore implements Store {
         log.tick();
         checkpointer.tick(nowMillis, space() != Space.ENOUGH);
         housekeeper.tick(replicas.snapshot(nowMillis));
-        ticksBehind = isFarBehind() && checkpointer.replayWork() >= lastReplayWork ? ticksBehind + 1 : 0;
-        lastReplayWork = checkpointer.replayWork();
-        if (ticksBehind == STALLED_AFTER_TICKS) {
+        boolean wasStalled = stall.isStalled();
+        stall.tick(isFarBehind(), checkpointer.replayWork(), tasks.doneInBackground() + disk.checkpointSyncs());
+        if (stall.isStalled() && !wasStalled) {
             LOG.warn(
                     "Checkpoints in {} have stalled, so this node makes way for other replicas. Check the disk.", disk);
         }
@@ -183,7 +181,7 @@ public final class LogStore implements Store {
 
     @Override
     public boolean isStalled() {
-        return ticksBehind >= STALLED_AFTER_TICKS;
+        return stall.isStalled();
     }
 
     @Override

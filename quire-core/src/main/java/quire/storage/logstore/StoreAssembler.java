@@ -35,6 +35,7 @@ import quire.storage.log.RetiredFiles;
 import quire.storage.log.SegmentWriter;
 import quire.storage.log.SpareSegments;
 import quire.storage.log.TablesOfContents;
+import quire.storage.reclaim.BatchBlanker;
 import quire.storage.reclaim.FileRetirer;
 import quire.storage.reclaim.KeptFiles;
 import quire.storage.reclaim.Reclaimer;
@@ -74,6 +75,7 @@ final class StoreAssembler {
         DiskRecovery recovery =
                 new DiskRecovery(disk, config.nodeId(), List.of(threads.flusher(), threads.background()));
         recovery.identity().requireNode(config.nodeId(), disk);
+        recovery.requireLeaveToSkipUnreadable();
         for (String loss : recovery.losses()) {
             LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
         }
@@ -202,7 +204,8 @@ final class StoreAssembler {
         };
         var retirer = new FileRetirer(files, contents, marks, retired, index, disk, config);
         var kept = new KeptFiles(contents, marks, registry::isLive, records, this::recordServedFor);
-        return new Reclaimer(config, files, registry::isLive, rewrites, retirer, contents, kept, gauge, log);
+        var blanker = new BatchBlanker(disk, files, contents, retired, registry::isLive, config);
+        return new Reclaimer(config, files, registry::isLive, rewrites, retirer, contents, kept, blanker, gauge, log);
     }
 
     private @Nullable LogRecord recordServedFor(IndexEntry batch) throws IOException {

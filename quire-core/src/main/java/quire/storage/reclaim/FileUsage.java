@@ -1,6 +1,8 @@
 package quire.storage.reclaim;
 
 import java.io.IOException;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import quire.storage.index.IndexCursor;
 import quire.storage.index.IndexEntry;
 import quire.storage.log.DataFile;
@@ -17,6 +19,10 @@ public final class FileUsage {
 
     /** Whether the operator has been told that it is among the {@link KeptFiles}. */
     boolean wasKept;
+
+    /** The partitions to erase from it, once it has been condemned. */
+    @Nullable
+    LongPredicate isDeleted;
 
     private long liveBytes;
     private long liveBatchBytes;

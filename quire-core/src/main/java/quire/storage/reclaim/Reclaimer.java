@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class Reclaimer {
     private final FileRetirer retirer;
     private final TablesOfContents contents;
     private final KeptFiles kept;
+    private final BatchBlanker blanker;
     private final SpaceGauge gauge;
     private final LogWriter log;
 
@@ -84,6 +86,7 @@ public final class Reclaimer {
             FileRetirer retirer,
             TablesOfContents contents,
             KeptFiles kept,
+            BatchBlanker blanker,
             SpaceGauge gauge,
             LogWriter log) {
 
@@ -94,6 +97,7 @@ public final class Reclaimer {
         this.retirer = retirer;
         this.contents = contents;
         this.kept = kept;
+        this.blanker = blanker;
         this.gauge = gauge;
         this.log = log;
 
@@ -131,11 +135,14 @@ public final class Reclaimer {
     }
 
     /** Has the file deleted or rewritten. Returns false if it can't be yet, because it holds uncommitted entries. */
-    boolean condemn(DataFile file, StoreSnapshot snapshot) throws IOException {
+    boolean condemn(DataFile file, LongPredicate isDeleted, StoreSnapshot snapshot) throws IOException {
         FileUsage usage = settled.get(file);
         if (usage != null) {
             condemned.add(usage);
-            if (!chosen.contains(usage) && !kept.contains(usage)) {
+            usage.isDeleted = isDeleted;
+            if (kept.contains(usage)) {
+                blanker.request(file, isDeleted);
+            } else if (!chosen.contains(usage)) {
                 survey(usage, snapshot);
             }
         }
@@ -158,7 +165,8 @@ public final class Reclaimer {
             if (kept.release(snapshot.nowMillis()) instanceof FileUsage usage) {
                 surveyOrder.addFirst(usage.outdated());
             }
-            return stepRewrite(snapshot, isShortOfSpace) || surveyed;
+            boolean blanked = blanker.step();
+            return stepRewrite(snapshot, isShortOfSpace) || surveyed || blanked;
         } catch (DiskFullException | DamagedRunException e) {
             LOG.warn("Rewriting is put off: {}", e.getMessage());
             abandonRewrite();
@@ -223,6 +231,9 @@ public final class Reclaimer {
 
     private void keep(FileUsage usage, @Nullable IndexEntry obstacle, StoreSnapshot snapshot) throws IOException {
         kept.keep(usage, obstacle, snapshot.nowMillis());
+        if (usage.isDeleted != null) {
+            blanker.request(usage.file, usage.isDeleted);
+        }
         surveyOrder.remove(usage);
         chosen.remove(usage);
     }

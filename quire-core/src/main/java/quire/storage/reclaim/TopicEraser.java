@@ -183,7 +183,7 @@ public final class TopicEraser {
             }
             return found;
         });
-        if ((holdsDead || contents.hasGaps(file)) && !reclaimer.condemn(file, snapshot)) {
+        if ((holdsDead || contents.hasGaps(file)) && !reclaimer.condemn(file, under.request.isDeleted(), snapshot)) {
             under.missedSome = true;
         }
     }

@@ -3,6 +3,7 @@ package quire.storage.runtime;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import quire.model.Entry;
 import quire.model.OffsetRange;
@@ -13,6 +14,7 @@ import quire.storage.StoreThreads;
 public final class TaskRunner {
     private final StoreThreads threads;
     private final AtomicBoolean stopped = new AtomicBoolean();
+    private final AtomicLong doneInBackground = new AtomicLong();
     private Store.@Nullable Listener listener;
 
     public interface DiskTask {
@@ -40,7 +42,14 @@ public final class TaskRunner {
     }
 
     public void inBackground(DiskTask task) {
-        run(threads.background(), task);
+        run(threads.background(), () -> {
+            task.run();
+            doneInBackground.incrementAndGet();
+        });
+    }
+
+    public long doneInBackground() {
+        return doneInBackground.get();
     }
 
     /** Runs the task unless the store has stopped. Its failure stops the store: a failed flush is never retried. */

@@ -178,6 +178,18 @@ public final class SimulatedDisk implements Disk {
         files.getOrDefault(name, new Inode()).unreadablePosition = position;
     }
 
+    /** Breaks the sector of the log in which the text begins. Returns what it did. */
+    public synchronized String breakSectorHolding(String text) {
+        String name = filesHolding(text).stream()
+                .filter(file -> file.endsWith(".log"))
+                .findFirst()
+                .orElseThrow();
+        int position = new String(files.getOrDefault(name, new Inode()).cached.bytes, StandardCharsets.ISO_8859_1)
+                .indexOf(text);
+        breakSector(name, position);
+        return "broke " + name + " at " + position;
+    }
+
     @Override
     public synchronized void truncate(String name, long length) {
         Inode file = files.getOrDefault(name, new Inode());

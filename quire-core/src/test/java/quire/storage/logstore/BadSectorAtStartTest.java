@@ -32,14 +32,16 @@ class BadSectorAtStartTest {
         SimulatedDisk disk = workload.disk().copy();
         String segment = workload.files(".log").getLast();
         disk.breakSector(segment, disk.list().getOrDefault(segment, 0L) - 1);
+        long diskId = workload.store().diskId();
 
         workload.reopen(disk, true);
 
         workload.checkEverything();
+        assertThat(workload.store().diskId()).isEqualTo(diskId);
     }
 
     @Test
-    void aSectorThatReplayNeedsIsALossAndItsFileIsSetAside() throws IOException {
+    void aSectorThatReplayNeedsIsALossOnceAnOperatorSaysSoAndItsFileIsSetAside() throws IOException {
         var rareCheckpoints = new StoreConfig(1, 16 << 10, 8 << 10, 1 << 20, 4 << 10, 10_000, 10_000, Long.MAX_VALUE);
         Workload fresh = new Workload(3, rareCheckpoints);
         ModelledJournal journal = fresh.journals.getFirst();
@@ -51,6 +53,10 @@ class BadSectorAtStartTest {
         SimulatedDisk disk = fresh.disk().copy();
         String segment = fresh.files(".log").getLast();
         disk.breakSector(segment, 1400);
+        long changes = disk.changes();
+        assertThatThrownBy(() -> fresh.reopen(disk, false)).hasMessageContaining("skip-unreadable-" + segment);
+        assertThat(disk.changes()).isEqualTo(changes);
+        disk.create("skip-unreadable-" + segment);
 
         fresh.reopen(disk, false);
         assertThat(fresh.store().diskId()).isNotEqualTo(diskId);
@@ -58,7 +64,9 @@ class BadSectorAtStartTest {
         fresh.settle();
         fresh.crashAndCheck();
 
-        assertThat(fresh.disk().list()).containsKey("set-aside-" + segment);
+        assertThat(fresh.disk().list())
+                .containsKey("set-aside-" + segment)
+                .doesNotContainKey("skip-unreadable-" + segment);
     }
 
     @Test

@@ -9,9 +9,11 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Payload;
 import quire.storage.Store.Space;
 import quire.storage.StoreConfig;
+import quire.storage.disk.ReservedSpaceDisk;
 import quire.storage.disk.SimulatedDisk;
 
 /**
@@ -91,6 +93,25 @@ class LargeStateOnAFullDiskTest {
             disk.create(name);
             disk.write(name, 0, ByteBuffer.allocate(unfinishedBytes));
         }
+
+        workload.reopen(disk, true);
+
+        expireEverythingAndExpectRoom();
+    }
+
+    @Test
+    @ExpectedToFail("a damaged pair can only be replaced by a new one, for which there is no room")
+    void aDamagedCheckpointFileOnADiskThatFilledBeforeTheReserveHadGrownDoesNotKeepItFull() throws IOException {
+        open(3000);
+        fill(4000);
+        workload.settle();
+        SimulatedDisk disk = workload.disk().copy();
+        for (int piece = ReservedSpaceDisk.MIN_PIECES; disk.list().containsKey("reserve-" + piece); piece++) {
+            disk.delete("reserve-" + piece);
+        }
+        String twin = workload.files("b.checkpoint").getLast();
+        disk.truncate(twin, disk.list().getOrDefault(twin, 0L) - 1);
+        disk.setCapacity(disk.usedBytes());
 
         workload.reopen(disk, true);
 

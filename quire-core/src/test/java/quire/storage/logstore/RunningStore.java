@@ -48,6 +48,19 @@ final class RunningStore implements Store.Listener {
         while (step()) {}
     }
 
+    /** Runs every task but the background thread's. */
+    void drainForeground() {
+        while (!lanes.get(0).isEmpty() || !lanes.get(1).isEmpty()) {
+            lanes.get(lanes.get(0).isEmpty() ? 1 : 0).remove().run();
+        }
+    }
+
+    void stepBackground() {
+        if (!lanes.get(2).isEmpty()) {
+            lanes.get(2).remove().run();
+        }
+    }
+
     void tick() {
         nowMillis += 100;
         store.tick(nowMillis);

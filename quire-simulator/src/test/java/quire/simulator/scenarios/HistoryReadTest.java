@@ -273,6 +273,26 @@ class HistoryReadTest extends RemotePieceStory {
         assertThat(offsets).isEqualTo(LongStream.range(0, 200).boxed().toList());
     }
 
+    @Test
+    void aReplicaThatAnswersWithAnotherPartitionsBatchesIsPassedOver() {
+        leaveLargeBacklog(200);
+        SimulatedNode chosen = chosenReplica();
+        List<PieceBatches> answers = new ArrayList<>();
+        cluster.network().hold(sent -> {
+            return sent.from() == chosen.id() && sent.message() instanceof PieceBatches answer && answers.add(answer);
+        });
+
+        var read = read(150, 1);
+        cluster.runUntil(() -> !answers.isEmpty(), ofSeconds(1));
+        CommittedBatch own = answers.getFirst().batches().getFirst();
+        var foreign = new CommittedBatch(own.partitionId() + 1, own.timeMillis(), own.bytesBefore(), own.bytes());
+        orders.leader()
+                .broker()
+                .receive(memberOf(chosen), new PieceBatches(answers.getFirst().id(), List.of(foreign)));
+
+        assertThat(cluster.await(read)).map(CommittedBatch::partitionId).containsOnly(own.partitionId());
+    }
+
     private void leaveLargeBacklog(int count) {
         IntStream.range(0, count)
                 .forEach(_ -> orders.produce("x".repeat(LARGE_BYTES)).awaitAcknowledged());

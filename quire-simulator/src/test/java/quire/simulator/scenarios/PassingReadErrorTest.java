@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.simulator.SimulatedNode;
 
 /** Reads fail for ten seconds and then work again. No byte on any disk has changed. */
@@ -58,6 +59,39 @@ class PassingReadErrorTest extends OneJournalStory {
         cluster.healAndSettle();
 
         assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    void nothingIsLostWhenASectorThatReplayNeedsFailsOnAllThreeWhileTheyStart() {
+        cluster.runFor(ofSeconds(6));
+        orders.produce("first").awaitAcknowledged();
+        orders.produce("second").awaitAcknowledged();
+        orders.produce("third").awaitAcknowledged();
+        var written = orders.consumeAll();
+
+        List.of(a, b, c).forEach(SimulatedNode::kill);
+        List.of(a, b, c).forEach(node -> node.damageDisk(disk -> disk.breakSectorHolding("second")));
+        List.of(a, b, c).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(10));
+        List.of(a, b, c).forEach(node -> failReadsAt(node, -1));
+        cluster.runFor(ofSeconds(60));
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+    }
+
+    @Test
+    @ExpectedToFail("a start can't ask whether other replicas have what it can't read")
+    void aNodeReturnsByItselfThoughASectorThatReplayNeedsStaysUnreadable() {
+        cluster.runFor(ofSeconds(6));
+        orders.produce("first").awaitAcknowledged();
+        c.kill();
+        c.damageDisk(disk -> disk.breakSectorHolding("first"));
+        orders.produce("second").awaitAcknowledged();
+
+        c.start();
+        cluster.runFor(ofSeconds(20));
+
+        assertThat(c.isRunning()).isTrue();
     }
 
     @Test
