@@ -83,7 +83,7 @@ final class StallCheck {
                 firstOverdueByResumption.put(resumedAt, write);
             }
             var latest = faults.floorEntry(resumedAt);
-            if (latest != null && keepsQuorum) {
+            if (latest != null && keepsQuorum && latest.getValue().quorumLost()) {
                 longestStallWithQuorum.merge(latest.getValue(), resumedAt - write.askedAt(), Math::max);
             } else if (latest != null) {
                 Fault fault = latest.getValue();
