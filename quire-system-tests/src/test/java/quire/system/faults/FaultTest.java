@@ -59,13 +59,17 @@ class FaultTest {
         }
     }
 
-    /** These run only in {@code bin/faults}. */
-    private static final List<FaultKind> BY_HAND = List.of(
-            REFUSAL_HEARD_LATE, MINORITY_SPLIT, PEER_PORT_CUT, CONTROLLER_PORT_CUT, UNDIALLABLE, UNDIALLABLE_NEWCOMER);
+    private static final List<FaultKind> AT_THE_CONTROLLER = List.of(REFUSAL_HEARD_LATE, PEER_PORT_CUT);
+
+    /** These run only in {@code bin/faults}. Together they would add four minutes. */
+    private static final List<FaultKind> BY_HAND =
+            List.of(MINORITY_SPLIT, CONTROLLER_PORT_CUT, UNDIALLABLE, UNDIALLABLE_NEWCOMER);
 
     @Test
     void everyKindOfFaultIsInSomeCase() {
-        assertThat(Stream.concat(Stream.of(Case.values()).flatMap(each -> each.kinds.stream()), BY_HAND.stream()))
+        assertThat(Stream.concat(
+                        Stream.of(Case.values()).flatMap(each -> each.kinds.stream()),
+                        Stream.concat(AT_THE_CONTROLLER.stream(), BY_HAND.stream())))
                 .containsExactlyInAnyOrder(FaultKind.values());
     }
 
@@ -83,6 +87,12 @@ class FaultTest {
     @Execution(ExecutionMode.CONCURRENT)
     void aSlowDiskUnderTheControllersLeaderDoesNotSlowItsOwnFailover() throws IOException {
         assertPromisesHold(List.of(SLOW_DISK), "--seed", "2", "--aims", "CONTROLLER", "--faults", "4");
+    }
+
+    @Test
+    @Execution(ExecutionMode.CONCURRENT)
+    void promisesHoldThroughALateRefusalAndACutOfTheControllersPeerPort() throws IOException {
+        assertPromisesHold(AT_THE_CONTROLLER, "--seed", "1", "--aims", "CONTROLLER");
     }
 
     private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {
