@@ -26,10 +26,18 @@ import java.util.zip.CRC32C;
  */
 final class ChecksummedFile {
     private static final int MAGIC = 0x5146;
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int HEADER_BYTES = 8;
     /** The JDK stages each read or write in native memory of the same size. */
     private static final int CHUNK_BYTES = 256 * 1024;
+
+    static final class OtherVersionException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        OtherVersionException(String message) {
+            super(message);
+        }
+    }
 
     private ChecksummedFile() {}
 
@@ -57,7 +65,7 @@ final class ChecksummedFile {
     /**
      * Returns nothing if the file is damaged.
      *
-     * @throws IOException if it is sound but from another version, since a damaged one would be replaced
+     * @throws OtherVersionException if it is sound but from another version, since a damaged one would be replaced
      */
     static Optional<byte[]> read(Path file) throws IOException {
         try (FileInputStream raw = new FileInputStream(file.toFile())) {
@@ -76,8 +84,9 @@ final class ChecksummedFile {
                 return Optional.empty();
             }
             if (version != VERSION) {
-                throw new IOException("%s is in controller format %d, but this version of Quire reads only format %d."
-                        .formatted(file, version, VERSION));
+                throw new OtherVersionException(
+                        "%s is in controller format %d, but this version of Quire reads only format %d."
+                                .formatted(file, version, VERSION));
             }
             return Optional.of(content);
         }

@@ -40,7 +40,7 @@ public record Founders(List<Integer> ids) {
     /**
      * Writes nothing. A file that can't be read is passed over, since the other nodes still refuse a different list.
      *
-     * @throws IOException with a one-line message, if the node or its voter has served under other controllers
+     * @throws IOException with a one-line message, if the node or its voter has served under other controllers, or in another format
      */
     public void check(Path data, Path voterDirectory) throws IOException {
         for (Founders stored : List.of(ofNode(data), ofVoter(voterDirectory))) {
@@ -71,9 +71,11 @@ public record Founders(List<Integer> ids) {
         }
     }
 
-    private static Founders ofVoter(Path directory) {
+    private static Founders ofVoter(Path directory) throws ChecksummedFile.OtherVersionException {
         try {
             return Identity.load(directory).map(Identity::founders).orElse(UNKNOWN);
+        } catch (ChecksummedFile.OtherVersionException e) {
+            throw e;
         } catch (IOException _) {
             return UNKNOWN;
         }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,26 @@ class OtherVersionsTest {
                         .array());
 
         assertThatThrownBy(() -> ChecksummedFile.read(file)).hasMessageContaining("is in controller format 1");
+    }
+
+    /** Its log would hold commits in metadata format 2. The store, which would say so first, may have been emptied. */
+    @Test
+    void aVoterOfTheLastVersionIsRefusedBeforeAnythingIsOpened(@TempDir Path data) throws IOException {
+        byte[] identity = new byte[21];
+        var crc = new CRC32C();
+        crc.update("voter".getBytes(UTF_8));
+        crc.update(identity);
+        Path voter = Files.createDirectory(data.resolve("controller"));
+        Files.write(
+                voter.resolve("voter"),
+                ByteBuffer.allocate(29)
+                        .putInt(0x51460002)
+                        .putInt((int) crc.getValue() ^ 1)
+                        .put(identity)
+                        .array());
+
+        assertThatThrownBy(() -> new Founders(List.of(1, 2, 3)).check(data, voter))
+                .hasMessageContaining("is in controller format 2");
     }
 
     @Test
