@@ -12,7 +12,10 @@ journal, but a partition that had moved out meanwhile went on, with 114 acknowle
   reports within 2 s, or with a failover's commit, as the row's `Floor`. No log below the floor is elected.
 - An election raises the floor to what any replica has committed, so the losers can't elect each other if the winner stops.
 - An absent member gets 5 s from when the others started, however long the outage was.
-- The row names the members that an election didn't hear. No partition moves out until they are in sync again, or replaced.
+- The row names the replicas that an election didn't hear, and where the chosen log ended. No partition moves out until they are in sync again,
+  or replaced. At first a replaced one was forgotten, and dropped the only copy when it returned. It now stays in the row, and sets its replica aside
+  if its log is longer (`OldDisksTest.soIsAReplicaThatWasReplaced…`). After a power cut under load it often is, by entries that nobody was told of, and
+  the operator then has files to delete.
 
 **Tests.** `OldDisksTest`. The simulator checks at each commit that the floor is an entry that was committed.
 
@@ -28,3 +31,6 @@ breaks the cold start with one node down in the first. Waiting for every member 
 The only other way is to record every write on a fourth machine before it is acknowledged, which is a fourth replica, and
 moves the same argument to three copies. So copies from the last 3 s can still lose what followed them, until C returns and halts the
 journal. `OldDisksTest.twoCopiesFromTheLastSeconds…` shows it, and is expected to fail.
+
+The 3 s count from the last report that a controller committed. Journals take writes while there is no controller, and the same two histories then
+differ by all that was written in that time.

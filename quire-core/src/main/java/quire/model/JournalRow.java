@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaving the replica that is dropped once its successor is in sync, or {@link #NOBODY}
  * @param lossEpoch the epoch in which an operator last accepted loss, or 0. Older logs may disagree with today's.
  * @param floor no log that ends below it is elected, unless an operator accepts the loss
- * @param unheard members that were away when logs were last compared, and may yet show that the others' disks were old
+ * @param absentees each stays until it is in sync again, even if it is replaced, so that it knows what to keep when it returns
  */
 public record JournalRow(
         int id,
@@ -29,7 +29,7 @@ public record JournalRow(
         int lossEpoch,
         JournalKind kind,
         Floor floor,
-        List<Integer> unheard) {
+        List<Absentee> absentees) {
     public static final int NOBODY = -1;
     public static final int COPIES = 3;
     public static final int MIN_COPIES = 2;
@@ -96,6 +96,16 @@ public record JournalRow(
         return member != null && member.disk() == restarted.disk();
     }
 
+    /** The absentees that are still replicas. */
+    public List<Integer> unheard() {
+        return absentees.stream().map(Absentee::node).filter(replicas::contains).toList();
+    }
+
+    /** Whether the journal went on without this node's log, from one that ended sooner. */
+    public boolean wentOnFromLessThan(int node, Floor logEnd) {
+        return absentees.stream().anyMatch(away -> away.node() == node && logEnd.isAbove(away.chosen()));
+    }
+
     /** Whether an operator has chosen this node's log to go on with, and no other replica has caught up with it yet. */
     public boolean isChosenAfterLoss(int node) {
         Member member = memberOn(node);
@@ -116,23 +126,23 @@ public record JournalRow(
     public JournalRow unverified(int newEpoch) {
         List<Member> members = inSync.stream().map(Member::withoutIncarnation).toList();
         return new JournalRow(
-                id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch, kind, floor, unheard);
+                id, version + 1, newEpoch, NOBODY, replicas, members, NOBODY, lossEpoch, kind, floor, absentees);
     }
 
     /** For a new journal. Lost metadata may have had one with its id, whose logs and epochs must not pass for this one's. */
     public JournalRow bornIn(int era) {
         return new JournalRow(
-                id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era, kind, floor, unheard);
+                id, version, Math.max(epoch, era), leader, replicas, inSync, leaving, era, kind, floor, absentees);
     }
 
     public JournalRow withLeader(int newLeader) {
         return new JournalRow(
-                id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch, kind, floor, unheard);
+                id, version + 1, epoch + 1, newLeader, replicas, inSync, leaving, lossEpoch, kind, floor, absentees);
     }
 
     public JournalRow withEpoch(int higher) {
         return new JournalRow(
-                id, version + 1, higher, leader, replicas, inSync, leaving, lossEpoch, kind, floor, unheard);
+                id, version + 1, higher, leader, replicas, inSync, leaving, lossEpoch, kind, floor, absentees);
     }
 
     public JournalRow withInSync(List<Member> members) {
@@ -147,11 +157,10 @@ public record JournalRow(
                 lossEpoch,
                 kind,
                 floor,
-                unheard);
+                absentees);
     }
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
-        List<Integer> staying = unheard.stream().filter(nodes::contains).toList();
         return new JournalRow(
                 id,
                 version + 1,
@@ -163,20 +172,20 @@ public record JournalRow(
                 lossEpoch,
                 kind,
                 floor,
-                staying);
+                absentees);
     }
 
     /** It keeps its version, or a leader's proposals would be overtaken by its own reports. */
     public JournalRow withFloorAtLeast(Floor reached) {
         return reached.isAbove(floor)
                 ? new JournalRow(
-                        id, version, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, reached, unheard)
+                        id, version, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, reached, absentees)
                 : this;
     }
 
-    public JournalRow withUnheard(List<Integer> nodes) {
+    public JournalRow withAbsentees(List<Absentee> away) {
         return new JournalRow(
-                id, version + 1, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, floor, List.copyOf(nodes));
+                id, version + 1, epoch, leader, replicas, inSync, leaving, lossEpoch, kind, floor, List.copyOf(away));
     }
 
     /** Whether the {@link #newcomer} is taking over from {@code leaving}. */
@@ -225,7 +234,7 @@ public record JournalRow(
                 .int32(lossEpoch)
                 .constant(kind)
                 .struct(floor, Floor::write)
-                .list(unheard, (item, o) -> o.int32(item));
+                .structs(absentees, Absentee::write);
     }
 
     public static JournalRow read(ByteReader in) {
@@ -240,6 +249,6 @@ public record JournalRow(
                 in.int32(),
                 in.constant(JournalKind.values()),
                 in.struct(Floor::read),
-                in.list(ByteReader::int32));
+                in.structs(Absentee::read));
     }
 }

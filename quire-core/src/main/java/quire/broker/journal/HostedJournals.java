@@ -19,6 +19,7 @@ import quire.broker.scheduling.SendScheduler;
 import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.Entry;
+import quire.model.Floor;
 import quire.model.JournalRow;
 import quire.model.OffsetRange;
 import quire.model.Payload;
@@ -85,8 +86,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         for (JournalRow row : topology.journals()) {
             boolean belongsHere = row.replicas().contains(self);
             if (onDisk.contains(row.id()) && !givenUp.contains(row.id())) {
-                // A log from before the metadata was lost may never have been compared with the chosen one.
-                if (predatesLoss(row) || (!belongsHere && lastEpochOf(row) < era)) {
+                if (predatesLoss(row) || (!belongsHere && mayHoldMore(row, era))) {
                     giveUp(row.id());
                 } else if (!belongsHere) {
                     drop(row.id());
@@ -115,6 +115,12 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
             return false;
         }
         return !row.isChosenAfterLoss(self) && lastEpochOf(row) < row.lossEpoch();
+    }
+
+    /** A log from before the metadata was lost, or one that an election missed, may never have been compared with the chosen one. */
+    private boolean mayHoldMore(JournalRow row, int era) {
+        var end = new Floor(lastEpochOf(row), store.replica(row.id()).end());
+        return end.epoch() < era || row.wentOnFromLessThan(self, end);
     }
 
     private int lastEpochOf(JournalRow row) {

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quire.controller.commit.PendingCommit;
 import quire.controller.membership.FailureDetector;
+import quire.model.Absentee;
 import quire.model.AdminResult;
 import quire.model.JournalRequest;
 import quire.model.JournalRequest.ProposeInSync;
@@ -62,11 +63,11 @@ public final class LeaderElector {
 
     /** A running member has had its log compared by the leader, or else holds up every commit until it has. */
     private static JournalRow withMembers(JournalRow row, List<Member> members, Topology topology) {
-        List<Integer> unheard = row.unheard().stream()
-                .filter(node ->
-                        members.stream().noneMatch(member -> member.node() == node && topology.isRunning(member)))
+        List<Absentee> absentees = row.absentees().stream()
+                .filter(away ->
+                        members.stream().noneMatch(member -> member.node() == away.node() && topology.isRunning(member)))
                 .toList();
-        return (unheard.equals(row.unheard()) ? row : row.withUnheard(unheard)).withInSync(members);
+        return (absentees.equals(row.absentees()) ? row : row.withAbsentees(absentees)).withInSync(members);
     }
 
     private static boolean isAcceptable(List<Member> members, Member leader, JournalRow row, Topology topology) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.membership.FailureDetector;
+import quire.model.Absentee;
 import quire.model.Floor;
 import quire.model.JournalRequest.ReportLog;
 import quire.model.JournalRow;
@@ -50,7 +51,11 @@ final class LogComparisonElection {
         }
 
         boolean isBelow(Floor floor) {
-            return floor.isAbove(new Floor(log.lastEpoch(), log.end()));
+            return floor.isAbove(end());
+        }
+
+        Floor end() {
+            return new Floor(log.lastEpoch(), log.end());
         }
     }
 
@@ -129,7 +134,7 @@ final class LogComparisonElection {
                     row.id(),
                     longest.from().node());
         }
-        return Optional.of(makeLeader(longest, withFindings(row, answers)));
+        return Optional.of(makeLeader(longest, withFindings(row, answers, longest)));
     }
 
     /** However long the outage was, the nodes that it struck come back at about the same time. */
@@ -139,13 +144,17 @@ final class LogComparisonElection {
     }
 
     /** The floor keeps logs that have just been shown to be old from electing each other, should the winner stop. */
-    private static JournalRow withFindings(JournalRow row, List<ReportedLog> answers) {
-        JournalRow next = row.withUnheard(Stream.concat(
-                        row.unheard().stream(), row.inSync().stream().map(Member::node))
-                .distinct()
-                .filter(node ->
-                        answers.stream().noneMatch(answer -> answer.from().node() == node))
-                .toList());
+    private static JournalRow withFindings(JournalRow row, List<ReportedLog> answers, ReportedLog winner) {
+        // An earlier absentee that answers now has yet to be compared, entry for entry, with what was written without it.
+        List<Absentee> absentees = new ArrayList<>(row.absentees());
+        absentees.removeIf(away -> away.node() == winner.from().node());
+        for (int node : row.replicas()) {
+            if (answers.stream().noneMatch(answer -> answer.from().node() == node)
+                    && !row.unheard().contains(node)) {
+                absentees.add(new Absentee(node, winner.end()));
+            }
+        }
+        JournalRow next = row.withAbsentees(absentees);
         for (ReportedLog answer : answers) {
             next = next.withFloorAtLeast(answer.committed());
         }
