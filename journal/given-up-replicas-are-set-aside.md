@@ -9,6 +9,9 @@ then erased that replica, in favour of logs to which nothing had been written.
 is copied into `given-up-…` files before it is dropped (`GivenUpReplicas`), with the entries that it didn't know to be committed. So is
 a replica of a forgotten journal, and a log from before lost metadata that the table no longer gives its node.
 
+`journal accept-loss` first says which log it would keep, how far that falls short of the floor, and what becomes of the others (`LossPreviewTest`). It can't name
+the lost offsets, since only the missing logs know them.
+
 Setting aside only what follows the fork would be cheaper, but the chosen log may be damaged before it.
 
 **Tests.** `OldDisksTest.norIsItWhenTheyHadGoneOn…`, `.whatOnlyTheThirdReplicaHas…` and `.soIsAReplicaThatReturnsLater…`

@@ -122,8 +122,10 @@ final class JournalCommand {
                         Map.of("journals", List.of(), "lossAccepted", true), () -> "Moved partitions may now go on.");
                 return;
             }
-            List<Journal> journals = chosen(api.currentCluster());
+            ClusterReport cluster = api.currentCluster();
+            List<Journal> journals = chosen(cluster);
             System.err.println(table(journals) + "\n");
+            journals.forEach(journal -> System.err.println(LossPreview.of(Details.of(journal.id(), cluster)) + "\n"));
             System.err.printf(
                     """
                     WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to other

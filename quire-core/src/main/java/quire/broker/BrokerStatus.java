@@ -1,6 +1,7 @@
 package quire.broker;
 
 import java.util.List;
+import quire.model.Floor;
 import quire.model.Histogram;
 import quire.storage.Store;
 
@@ -62,7 +63,37 @@ public record BrokerStatus(
             long bytesPerSecond,
             long retainedBytes,
             Damage damage,
-            String waitingFor) {}
+            String waitingFor,
+            Reach reach) {
+        /** For a replica of whose log no more is known. */
+        public ReplicaStatus(
+                int journal,
+                Role role,
+                int epoch,
+                long committedEnd,
+                long end,
+                long lagEntries,
+                int partitions,
+                int producers,
+                long bytesPerSecond,
+                long retainedBytes,
+                Damage damage,
+                String waitingFor) {
+            this(journal, role, epoch, committedEnd, end, lagEntries, partitions, producers, bytesPerSecond, retainedBytes, damage, waitingFor,
+                    new Reach(Floor.NONE, Floor.NONE, Floor.NONE));
+        }
+    }
+
+    /**
+     * What an accepted loss would go by. It keeps the log with the highest {@code rank}, and of those the highest {@code end}.
+     *
+     * @param floor how far the controllers know the journal to have committed
+     */
+    public record Reach(Floor rank, Floor end, Floor floor) {
+        public boolean beats(Reach other) {
+            return rank.equals(other.rank) ? end.isAbove(other.end) : rank.isAbove(other.rank);
+        }
+    }
 
     /**
      * Totals since the node started.

@@ -1,7 +1,9 @@
 package quire.broker.journal;
 
 import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus.Reach;
 import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.model.Floor;
 import quire.broker.BrokerStatus.Role;
 import quire.broker.catchup.ReplicaRepair;
 import quire.broker.replica.LocalJournal;
@@ -33,7 +35,14 @@ final class ReplicaStatusReporter {
                 leading == null ? 0 : leading.committedBytesPerSecond(),
                 journal.replica().retainedBytes(),
                 repair.damage(),
-                waitingFor(leading));
+                waitingFor(leading),
+                reach());
+    }
+
+    private Reach reach() {
+        long length = journal.replica().end();
+        var end = new Floor(journal.replica().epochBefore(length), length);
+        return new Reach(journal.row().isUnverified() ? end : journal.lastWritten(), end, journal.row().floor());
     }
 
     private Role role(@Nullable LeaderRole leading, @Nullable FollowerRole following) {

@@ -1,0 +1,71 @@
+package quire.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quire.broker.BrokerStatus.Damage;
+import quire.broker.BrokerStatus.Reach;
+import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.cli.JournalCommand.Details;
+import quire.cli.JournalCommand.Replica;
+
+/** Says which of a journal's logs an accepted loss would keep, and what it would give up. */
+final class LossPreview {
+    private LossPreview() {}
+
+    static String of(Details details) {
+        int id = details.journal().id();
+        Replica kept = kept(details);
+        if (kept == null || !(kept.status() instanceof ReplicaStatus log)) {
+            return "Journal " + id + ": no log that it could go on from is within reach.";
+        }
+        List<String> lines = new ArrayList<>();
+        lines.add("Journal %d would go on from node %d's log, of %d entries and %s."
+                .formatted(id, kept.node(), log.end(), Table.bytes(log.retainedBytes())));
+        lines.add(shortfall(log.reach()));
+        if (!log.damage().equals(Damage.NONE)) {
+            lines.add("That log is damaged. Each damaged partition gives up its messages to just past the damage.");
+        }
+        for (Replica other : details.replicas()) {
+            if (other.node() != kept.node()) {
+                lines.add(fateOf(other));
+            }
+        }
+        return String.join("\n  ", lines);
+    }
+
+    private static @Nullable Replica kept(Details details) {
+        Integer leader = details.journal().leader();
+        Replica kept = null;
+        Reach best = null;
+        for (Replica replica : details.replicas()) {
+            if (replica.status() instanceof ReplicaStatus status
+                    && (leader == null ? best == null || status.reach().beats(best) : leader == replica.node())) {
+                kept = replica;
+                best = status.reach();
+            }
+        }
+        return kept;
+    }
+
+    private static String shortfall(Reach reach) {
+        if (!reach.floor().isAbove(reach.end())) {
+            return "It ends no sooner than the controllers know the journal to have committed. They can't tell what came after.";
+        }
+        long missing = reach.floor().end() - reach.end().end();
+        return missing > 0
+                ? "IT LACKS AT LEAST " + missing + " COMMITTED ENTRIES, of which most are usually batches of messages."
+                : "IT LACKS WHAT WAS COMMITTED IN EPOCH " + reach.floor().epoch() + ".";
+    }
+
+    private static String fateOf(Replica other) {
+        if (!(other.status() instanceof ReplicaStatus log)) {
+            return "Node %d shows no log. Whatever only it holds is given up, and set aside if it returns."
+                    .formatted(other.node());
+        }
+        return log.end() == 0
+                ? "Node %d's log is empty.".formatted(other.node())
+                : "Node %d's log, of %d entries and %s, is set aside and copied afresh."
+                        .formatted(other.node(), log.end(), Table.bytes(log.retainedBytes()));
+    }
+}
