@@ -8,7 +8,10 @@ import quire.broker.Broker;
 import quire.groups.api.CompleteListing;
 import quire.groups.api.FindCoordinatorApi;
 import quire.groups.api.GroupAdminApis;
+import quire.groups.api.LostOffsets;
 import quire.groups.api.MembershipApis;
+import quire.model.ByteReader;
+import java.util.concurrent.CompletableFuture;
 import quire.groups.api.OffsetCommitApi;
 import quire.groups.api.OffsetDeleteApi;
 import quire.groups.api.OffsetFetchApi;
@@ -33,17 +36,23 @@ public final class Groups implements AutoCloseable {
         memory = new GroupMemory(
                 broker.cluster().catalog().tenants(), memoryBytes, () -> Shards.nodesStoodInFor(broker));
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
+        var listings = new ShardListings(broker, coordinator);
+        var lostOffsets = new LostOffsets(broker, coordinator.worker());
+        broker.answerWith(question -> CompletableFuture.completedFuture(new ByteReader(question))
+                .thenComposeAsync(
+                        in -> in.int32() == LostOffsets.KIND ? lostOffsets.answer(in) : listings.answer(in),
+                        coordinator.worker()));
         handlers = Stream.of(
                         List.of(
                                 new FindCoordinatorApi(broker).handler(),
                                 new OffsetCommitApi(broker, coordinator).handler(),
-                                new OffsetFetchApi(broker, coordinator).handler(),
+                                new OffsetFetchApi(broker, coordinator, lostOffsets).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
                                         CompleteListing.watch(
-                                                broker, ShardListings.serve(broker, coordinator), nanoClock),
+                                                broker, listings, nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)

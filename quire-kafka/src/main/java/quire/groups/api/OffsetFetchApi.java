@@ -33,15 +33,17 @@ import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
 
-/** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request. */
+/** Reads committed offsets back. An answer is never lower than a commit that was confirmed before the request, but for {@link LostOffsets}. */
 public final class OffsetFetchApi {
     /** In a reply, without its metadata. */
     private static final int PARTITION_BYTES = 20;
 
     private final Broker broker;
     private final Coordinator coordinator;
+    private final LostOffsets lostOffsets;
 
-    public OffsetFetchApi(Broker broker, Coordinator coordinator) {
+    public OffsetFetchApi(Broker broker, Coordinator coordinator, LostOffsets lostOffsets) {
+        this.lostOffsets = lostOffsets;
         this.broker = broker;
         this.coordinator = coordinator;
     }
@@ -57,6 +59,7 @@ public final class OffsetFetchApi {
                         context,
                         groupsOf(request, version),
                         group -> fetch(context, group, request.requireStable(), budget)
+                                .thenCompose(stored -> lostOffsets.moveBack(context, stored))
                                 .exceptionally(failure ->
                                         OffsetFetchResponse.groupError(group, Errors.forException(failure), version)))
                 .thenApply(groups ->

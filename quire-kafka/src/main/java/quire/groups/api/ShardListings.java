@@ -23,22 +23,18 @@ import quire.model.Tenants;
 
 /** Lists a caller's groups in some shards at the node that coordinates them, whether that is this one or another. */
 public final class ShardListings {
+    /** Of the questions between front ends. */
+    public static final int KIND = 0;
+
     /** Of ListGroups, between nodes. */
     private static final short VERSION = 5;
 
     private final Broker broker;
     private final Coordinator coordinator;
 
-    private ShardListings(Broker broker, Coordinator coordinator) {
+    public ShardListings(Broker broker, Coordinator coordinator) {
         this.broker = broker;
         this.coordinator = coordinator;
-    }
-
-    public static ShardListings serve(Broker broker, Coordinator coordinator) {
-        var listings = new ShardListings(broker, coordinator);
-        broker.answerWith(question ->
-                CompletableFuture.completedFuture(question).thenComposeAsync(listings::answer, coordinator.worker()));
-        return listings;
     }
 
     /** Fails unless that node's followers confirm, after the call, that it coordinates them all. */
@@ -48,6 +44,7 @@ public final class ShardListings {
             return coordinator.list(caller, request, shards);
         }
         byte[] question = new ByteWriter()
+                .int32(KIND)
                 .bool(caller.isUnrestricted())
                 .string(Objects.requireNonNullElse(caller.tenant(), ""))
                 .int64(caller.tenantId())
@@ -63,8 +60,8 @@ public final class ShardListings {
                         executor);
     }
 
-    private CompletableFuture<byte[]> answer(byte[] question) {
-        ByteReader in = new ByteReader(question);
+    /** @param in read as far as its kind */
+    public CompletableFuture<byte[]> answer(ByteReader in) {
         boolean unrestricted = in.bool();
         String name = in.string();
         long tenantId = in.int64();

@@ -1,0 +1,126 @@
+package quire.groups.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.protocol.Errors;
+import quire.broker.Broker;
+import quire.broker.EpochEnd;
+import quire.groups.coordinator.Futures;
+import quire.kafka.RequestContext;
+import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Location;
+import quire.kafka.cluster.PartitionRef;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.JournalRow;
+import quire.model.Route;
+import quire.model.Topic;
+
+/**
+ * After an accepted loss, a committed offset may lie beyond messages that have taken the lost ones' offsets. Java's client
+ * asks the partition's leader about that before it resumes. Others don't, so the coordinator asks for them.
+ */
+public final class LostOffsets {
+    /** Of the questions between front ends. */
+    public static final int KIND = 1;
+
+    private record Doubt(Topic topic, int leader, OffsetFetchResponsePartitions commit) {}
+
+    private final Broker broker;
+    private final Directory directory;
+    private final Executor worker;
+
+    public LostOffsets(Broker broker, Executor worker) {
+        this.broker = broker;
+        this.directory = new Directory(broker);
+        this.worker = worker;
+    }
+
+    /** Fails, retriably, while a leader that it needs doesn't answer. */
+    CompletableFuture<OffsetFetchResponseGroup> moveBack(RequestContext context, OffsetFetchResponseGroup group) {
+        if (context.clientSoftware().equals(CompleteListing.MERGING_CLIENT)
+                || directory.topology().journals().stream().allMatch(row -> row.lossEpoch() == 0)) {
+            return completedFuture(group);
+        }
+        return completedFuture(group)
+                .thenComposeAsync(_ -> Futures.each(context, doubtsIn(group), this::settle), context.executor())
+                .thenApply(_ -> group);
+    }
+
+    private List<Doubt> doubtsIn(OffsetFetchResponseGroup group) {
+        List<Doubt> doubts = new ArrayList<>();
+        for (var offsets : group.topics()) {
+            if (directory.topic(offsets.name(), offsets.topicId()) instanceof Topic topic) {
+                for (var commit : offsets.partitions()) {
+                    if (commit.committedLeaderEpoch() < 0 || commit.partitionIndex() >= topic.partitionCount()) {
+                        continue;
+                    }
+                    Route route = directory.catalog().routeOf(topic, commit.partitionIndex());
+                    JournalRow row = directory.topology().journal(route.journal());
+                    // One that has moved may have lost messages in any journal.
+                    int safeEpoch = route.clientEpoch(route.hasMoved() ? row.epoch() : row.lossEpoch());
+                    if (commit.committedLeaderEpoch() < safeEpoch) {
+                        doubts.add(new Doubt(topic, row.leader(), commit));
+                    }
+                }
+            }
+        }
+        return doubts;
+    }
+
+    private CompletableFuture<Doubt> settle(Doubt doubt) {
+        OffsetFetchResponsePartitions commit = doubt.commit();
+        return endOf(doubt)
+                .exceptionallyCompose(_ -> Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
+                .thenApply(end -> {
+                    if (end.offset() < commit.committedOffset()) {
+                        commit.setCommittedOffset(end.offset()).setCommittedLeaderEpoch(end.epoch());
+                    }
+                    return doubt;
+                });
+    }
+
+    private CompletableFuture<EpochEnd> endOf(Doubt doubt) {
+        long number = doubt.topic().number();
+        var partition = PartitionRef.named(doubt.topic().name(), doubt.commit().partitionIndex());
+        int epoch = doubt.commit().committedLeaderEpoch();
+        if (doubt.leader() == broker.nodeId() || doubt.leader() == JournalRow.NOBODY) {
+            return search(number, partition, epoch);
+        }
+        byte[] question = new ByteWriter()
+                .int32(KIND)
+                .int64(number)
+                .string(partition.name())
+                .int32(partition.index())
+                .int32(epoch)
+                .toArray();
+        return broker.askFrontEnd(doubt.leader(), question).thenApply(answer -> {
+            var in = new ByteReader(answer.orElseThrow());
+            return new EpochEnd(in.int32(), in.int64());
+        });
+    }
+
+    /** @param question read as far as its kind */
+    public CompletableFuture<byte[]> answer(ByteReader question) {
+        return search(question.int64(), PartitionRef.named(question.string(), question.int32()), question.int32())
+                .thenApply(end -> new ByteWriter().int32(end.epoch()).int64(end.offset()).toArray());
+    }
+
+    private CompletableFuture<EpochEnd> search(long topicNumber, PartitionRef partition, int epoch) {
+        return directory
+                .locateForCertain(List.of(new Directory.Question(partition, Directory.NO_EPOCH)), worker)
+                .thenCompose(found -> found.getFirst() instanceof Location.Here here && here.topic().number() == topicNumber
+                        ? here.journal()
+                                .findEpochEnd(here.topic(), here.route(), epoch)
+                                .thenCompose(end -> directory.isStillHere(here)
+                                        ? completedFuture(end)
+                                        : Futures.<EpochEnd>refuse(Errors.NOT_LEADER_OR_FOLLOWER))
+                        : Futures.refuse(Errors.NOT_LEADER_OR_FOLLOWER));
+    }
+}

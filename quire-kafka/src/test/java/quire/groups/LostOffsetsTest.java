@@ -1,0 +1,111 @@
+package quire.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quire.groups.GroupsFixture.OTHER_NODE;
+import static quire.groups.GroupsFixture.TOPIC;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import quire.broker.Broker;
+import quire.groups.api.CompleteListing;
+import quire.kafka.InMemoryBroker;
+import quire.model.Change;
+import quire.model.JournalRow;
+import quire.model.Topic;
+
+/** A group has read five messages, of which two survive an accepted loss. Ten more are written after it. */
+class LostOffsetsTest {
+    private final GroupsFixture node = GroupsFixture.inUse();
+    private final Topic topic = node.topic(TOPIC);
+    private final int partition = IntStream.range(0, 4)
+            .filter(index -> topic.birthJournal(index) != node.journal())
+            .findFirst()
+            .orElseThrow();
+    private final int journal = topic.birthJournal(partition);
+    private final int epoch = row(node).epoch();
+
+    @AfterEach
+    void stop() {
+        node.close();
+    }
+
+    @Test
+    void aClientThatDoesNotAskAboutEpochsResumesAtTheFirstMessageThatTookALostOffset() {
+        commit(5, epoch);
+        goOnFromTwoMessages(node);
+
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    @Test
+    void whatWasCommittedBeforeTheLostMessagesOrSinceStays() {
+        commit(1, epoch);
+        goOnFromTwoMessages(node);
+        assertThat(resumesAt()).isEqualTo(1);
+
+        commit(5, row(node).epoch());
+        assertThat(resumesAt()).isEqualTo(5);
+    }
+
+    @Test
+    void javasClientIsLeftToFindOutSoThatItCanTellItsApplication() {
+        commit(5, epoch);
+        goOnFromTwoMessages(node);
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+
+        assertThat(resumesAt()).isEqualTo(5);
+    }
+
+    @Test
+    void anotherLeaderIsAskedAndTheAnswerWaitsForIt() {
+        commit(5, epoch);
+        goOnFromTwoMessages(node);
+        node.broker.setLeader(journal, OTHER_NODE);
+        assertThat(node.tryFetch(null).join().errorCode()).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+
+        try (var other = GroupsFixture.inUse()) {
+            goOnFromTwoMessages(other);
+            node.broker.otherFrontEnd = other.broker.ownFrontEnd;
+
+            assertThat(resumesAt()).isEqualTo(2);
+        }
+    }
+
+    private void commit(long offset, int leaderEpoch) {
+        var request = GroupsFixture.commitRequest(TOPIC, 1, offset);
+        request.topics().getFirst().partitions().getFirst().setPartitionIndex(partition).setCommittedLeaderEpoch(leaderEpoch);
+        node.commit(request, 9);
+    }
+
+    private long resumesAt() {
+        return node.fetch(null).topics().getFirst().partitions().getFirst().committedOffset();
+    }
+
+    private void goOnFromTwoMessages(GroupsFixture on) {
+        write(on, 2);
+        on.broker.setLeader(journal, InMemoryBroker.NODE);
+        on.broker.change(new Change.PutJournal(row(on).withLossAccepted()));
+        write(on, 10);
+    }
+
+    private void write(GroupsFixture on, int messages) {
+        for (int i = 0; i < messages; i++) {
+            var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+            byte[] batch = new byte[records.sizeInBytes()];
+            records.buffer().get(batch);
+            var done = new CompletableFuture<>();
+            on.broker.append(on.topic(TOPIC), partition, batch, Broker.ANY_OFFSET, done::complete);
+            done.join();
+        }
+    }
+
+    private JournalRow row(GroupsFixture on) {
+        return on.broker.cluster().topology().journal(journal);
+    }
+}
