@@ -153,7 +153,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [Replicas that have parted ways are always noticed](replicas-that-parted.md)
 - [After a clean stop of all nodes, no journal waits for one that stays down](cold-start-after-a-clean-stop.md)
 - [A replica that an accepted loss gives up is set aside](given-up-replicas-are-set-aside.md)
-- [Open: consumers without epochs skip messages after an accepted loss](consumers-without-epochs-after-a-loss.md)
+- [Partly open: consumers without epochs skip messages after an accepted loss](consumers-without-epochs-after-a-loss.md)
 - [Two old disks wait for the third replica](old-disks-wait.md)
 - [After lost metadata, stale logs don't outvote the complete one](stale-logs-after-lost-metadata.md)
 - [changed-list-of-controllers](changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain
