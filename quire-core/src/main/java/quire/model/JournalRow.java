@@ -96,14 +96,14 @@ public record JournalRow(
         return member != null && member.disk() == restarted.disk();
     }
 
-    /** The absentees that are still replicas. */
+    /** The absentees that haven't been replaced. */
     public List<Integer> unheard() {
-        return absentees.stream().map(Absentee::node).filter(replicas::contains).toList();
+        return absentees.stream().filter(away -> !away.replaced()).map(Absentee::node).toList();
     }
 
-    /** Whether the journal went on without this node's log, from one that ended sooner. */
-    public boolean wentOnFromLessThan(int node, Floor logEnd) {
-        return absentees.stream().anyMatch(away -> away.node() == node && logEnd.isAbove(away.chosen()));
+    /** Whether the journal went on without this node's log, from one that ended sooner, and has replaced it unseen. */
+    public boolean hasReplacedUnseen(int node, Floor logEnd) {
+        return absentees.stream().anyMatch(away -> away.node() == node && away.mustSetAside(logEnd));
     }
 
     /** Whether an operator has chosen this node's log to go on with, and no other replica has caught up with it yet. */
@@ -161,6 +161,7 @@ public record JournalRow(
     }
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
+        List<Absentee> away = absentees.stream().map(each -> nodes.contains(each.node()) ? each : each.asReplaced()).toList();
         return new JournalRow(
                 id,
                 version + 1,
@@ -172,7 +173,7 @@ public record JournalRow(
                 lossEpoch,
                 kind,
                 floor,
-                absentees);
+                away);
     }
 
     /** It keeps its version, or a leader's proposals would be overtaken by its own reports. */

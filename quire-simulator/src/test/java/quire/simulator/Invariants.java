@@ -20,6 +20,7 @@ import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.Entry;
 import quire.model.Handoff;
+import quire.model.Floor;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -196,7 +197,7 @@ final class Invariants {
         for (JournalRow row : cluster.topology().journals()) {
             JournalHistory history = journal(row.id());
             Replica replica = process.store.existing(row.id());
-            if (replica != null && !history.forfeited) {
+            if (replica != null && !history.forfeited && !isToBeSetAside(process, row.id())) {
                 history.noteFlush(process.node.id(), replica);
                 if (verifiedStates.add(replica.state())) {
                     checkState(process, row.id(), replica.state());
@@ -262,9 +263,19 @@ final class Invariants {
         }
     }
 
+    /** Such a replica applies its last entries only to copy them out. It is no member, and serves nobody. */
+    private boolean isToBeSetAside(NodeProcess process, int journal) {
+        List<JournalRow> rows = cluster.topology().journals();
+        return journal < rows.size()
+                && !rows.get(journal).absentees().isEmpty()
+                && rows.get(journal).memberOn(process.node.id()) == null
+                && process.store.existing(journal) instanceof Replica replica
+                && rows.get(journal).hasReplacedUnseen(process.node.id(), new Floor(replica.epochBefore(replica.end()), replica.end()));
+    }
+
     void onApplied(NodeProcess process, int journal, Entry entry) {
         JournalHistory history = journal(journal);
-        if (history.forfeited) {
+        if (history.forfeited || isToBeSetAside(process, journal)) {
             return;
         }
         if (entry.position() == history.end()) {

@@ -86,7 +86,8 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         for (JournalRow row : topology.journals()) {
             boolean belongsHere = row.replicas().contains(self);
             if (onDisk.contains(row.id()) && !givenUp.contains(row.id())) {
-                if (predatesLoss(row) || (!belongsHere && mayHoldMore(row, era))) {
+                // A log from before the metadata was lost may never have been compared with the chosen one.
+                if (predatesLoss(row) || (!belongsHere && lastEpochOf(row) < era) || wasReplacedUnseen(row)) {
                     giveUp(row.id());
                 } else if (!belongsHere) {
                     drop(row.id());
@@ -117,10 +118,10 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         return !row.isChosenAfterLoss(self) && lastEpochOf(row) < row.lossEpoch();
     }
 
-    /** A log from before the metadata was lost, or one that an election missed, may never have been compared with the chosen one. */
-    private boolean mayHoldMore(JournalRow row, int era) {
-        var end = new Floor(lastEpochOf(row), store.replica(row.id()).end());
-        return end.epoch() < era || row.wentOnFromLessThan(self, end);
+    /** Even if it has been given the journal again, it may have begun to set the log aside, and taken all of it for committed. */
+    private boolean wasReplacedUnseen(JournalRow row) {
+        return !(row.replicas().contains(self) && hosted.containsKey(row.id()))
+                && row.hasReplacedUnseen(self, new Floor(lastEpochOf(row), store.replica(row.id()).end()));
     }
 
     private int lastEpochOf(JournalRow row) {
