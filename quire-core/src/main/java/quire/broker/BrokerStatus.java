@@ -79,7 +79,19 @@ public record BrokerStatus(
                 long retainedBytes,
                 Damage damage,
                 String waitingFor) {
-            this(journal, role, epoch, committedEnd, end, lagEntries, partitions, producers, bytesPerSecond, retainedBytes, damage, waitingFor,
+            this(
+                    journal,
+                    role,
+                    epoch,
+                    committedEnd,
+                    end,
+                    lagEntries,
+                    partitions,
+                    producers,
+                    bytesPerSecond,
+                    retainedBytes,
+                    damage,
+                    waitingFor,
                     new Reach(Floor.NONE, Floor.NONE, Floor.NONE));
         }
     }

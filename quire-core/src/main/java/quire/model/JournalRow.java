@@ -98,7 +98,10 @@ public record JournalRow(
 
     /** The absentees that haven't been replaced. */
     public List<Integer> unheard() {
-        return absentees.stream().filter(away -> !away.replaced()).map(Absentee::node).toList();
+        return absentees.stream()
+                .filter(away -> !away.replaced())
+                .map(Absentee::node)
+                .toList();
     }
 
     /** Whether the journal went on without this node's log, from one that ended sooner, and has replaced it unseen. */
@@ -161,19 +164,11 @@ public record JournalRow(
     }
 
     public JournalRow withReplicas(List<Integer> nodes, int newLeaving) {
-        List<Absentee> away = absentees.stream().map(each -> nodes.contains(each.node()) ? each : each.asReplaced()).toList();
+        List<Absentee> away = absentees.stream()
+                .map(each -> nodes.contains(each.node()) ? each : each.asReplaced())
+                .toList();
         return new JournalRow(
-                id,
-                version + 1,
-                epoch,
-                leader,
-                List.copyOf(nodes),
-                inSync,
-                newLeaving,
-                lossEpoch,
-                kind,
-                floor,
-                away);
+                id, version + 1, epoch, leader, List.copyOf(nodes), inSync, newLeaving, lossEpoch, kind, floor, away);
     }
 
     /** It keeps its version, or a leader's proposals would be overtaken by its own reports. */

@@ -2,6 +2,7 @@ package quire.groups;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import quire.broker.Broker;
@@ -10,8 +11,6 @@ import quire.groups.api.FindCoordinatorApi;
 import quire.groups.api.GroupAdminApis;
 import quire.groups.api.LostOffsets;
 import quire.groups.api.MembershipApis;
-import quire.model.ByteReader;
-import java.util.concurrent.CompletableFuture;
 import quire.groups.api.OffsetCommitApi;
 import quire.groups.api.OffsetDeleteApi;
 import quire.groups.api.OffsetFetchApi;
@@ -22,6 +21,7 @@ import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
 import quire.kafka.Progress;
+import quire.model.ByteReader;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
 public final class Groups implements AutoCloseable {
@@ -51,8 +51,7 @@ public final class Groups implements AutoCloseable {
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
-                                        CompleteListing.watch(
-                                                broker, listings, nanoClock),
+                                        CompleteListing.watch(broker, listings, nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)

@@ -79,7 +79,12 @@ class LostOffsetsTest {
 
     private void commit(long offset, int leaderEpoch) {
         var request = GroupsFixture.commitRequest(TOPIC, 1, offset);
-        request.topics().getFirst().partitions().getFirst().setPartitionIndex(partition).setCommittedLeaderEpoch(leaderEpoch);
+        request.topics()
+                .getFirst()
+                .partitions()
+                .getFirst()
+                .setPartitionIndex(partition)
+                .setCommittedLeaderEpoch(leaderEpoch);
         node.commit(request, 9);
     }
 

@@ -19,8 +19,8 @@ import quire.broker.Outcome;
 import quire.model.Change;
 import quire.model.ChangeSet;
 import quire.model.Entry;
-import quire.model.Handoff;
 import quire.model.Floor;
+import quire.model.Handoff;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
@@ -270,7 +270,9 @@ final class Invariants {
                 && !rows.get(journal).absentees().isEmpty()
                 && rows.get(journal).memberOn(process.node.id()) == null
                 && process.store.existing(journal) instanceof Replica replica
-                && rows.get(journal).hasReplacedUnseen(process.node.id(), new Floor(replica.epochBefore(replica.end()), replica.end()));
+                && rows.get(journal)
+                        .hasReplacedUnseen(
+                                process.node.id(), new Floor(replica.epochBefore(replica.end()), replica.end()));
     }
 
     void onApplied(NodeProcess process, int journal, Entry entry) {

@@ -121,7 +121,9 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
     /** Even if it has been given the journal again, it may have begun to set the log aside, and taken all of it for committed. */
     private boolean wasReplacedUnseen(JournalRow row) {
         return !(row.replicas().contains(self) && hosted.containsKey(row.id()))
-                && row.hasReplacedUnseen(self, new Floor(lastEpochOf(row), store.replica(row.id()).end()));
+                && row.hasReplacedUnseen(
+                        self,
+                        new Floor(lastEpochOf(row), store.replica(row.id()).end()));
     }
 
     private int lastEpochOf(JournalRow row) {

@@ -3,10 +3,10 @@ package quire.broker.journal;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.Reach;
 import quire.broker.BrokerStatus.ReplicaStatus;
-import quire.model.Floor;
 import quire.broker.BrokerStatus.Role;
 import quire.broker.catchup.ReplicaRepair;
 import quire.broker.replica.LocalJournal;
+import quire.model.Floor;
 import quire.model.Headroom;
 
 /** Says for operators what one replica is doing, and what its journal waits for. */
@@ -42,7 +42,10 @@ final class ReplicaStatusReporter {
     private Reach reach() {
         long length = journal.replica().end();
         var end = new Floor(journal.replica().epochBefore(length), length);
-        return new Reach(journal.row().isUnverified() ? end : journal.lastWritten(), end, journal.row().floor());
+        return new Reach(
+                journal.row().isUnverified() ? end : journal.lastWritten(),
+                end,
+                journal.row().floor());
     }
 
     private Role role(@Nullable LeaderRole leading, @Nullable FollowerRole following) {

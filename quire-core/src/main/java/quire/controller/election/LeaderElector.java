@@ -64,8 +64,8 @@ public final class LeaderElector {
     /** A running member has had its log compared by the leader, or else holds up every commit until it has. */
     private static JournalRow withMembers(JournalRow row, List<Member> members, Topology topology) {
         List<Absentee> absentees = row.absentees().stream()
-                .filter(away ->
-                        members.stream().noneMatch(member -> member.node() == away.node() && topology.isRunning(member)))
+                .filter(away -> members.stream()
+                        .noneMatch(member -> member.node() == away.node() && topology.isRunning(member)))
                 .toList();
         return (absentees.equals(row.absentees()) ? row : row.withAbsentees(absentees)).withInSync(members);
     }

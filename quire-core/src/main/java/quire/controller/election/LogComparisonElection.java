@@ -145,14 +145,17 @@ final class LogComparisonElection {
 
     /** The floor keeps logs that have just been shown to be old from electing each other, should the winner stop. */
     private static JournalRow withFindings(JournalRow row, List<ReportedLog> answers, ReportedLog winner) {
-        // An earlier absentee that answers now has yet to be compared, entry for entry, with what was written without it.
+        // An earlier absentee that answers now has yet to be compared, entry for entry, with what was written without
+        // it.
         Map<Integer, Absentee> absentees = new TreeMap<>();
         row.absentees().forEach(away -> absentees.put(away.node(), away));
         absentees.remove(winner.from().node());
         for (int node : row.replicas()) {
             if (answers.stream().noneMatch(answer -> answer.from().node() == node)) {
                 absentees.merge(
-                        node, new Absentee(node, winner.end(), row.epoch(), false), (old, _) -> old.missing(row.epoch()));
+                        node,
+                        new Absentee(node, winner.end(), row.epoch(), false),
+                        (old, _) -> old.missing(row.epoch()));
             }
         }
         JournalRow next = row.withAbsentees(List.copyOf(absentees.values()));

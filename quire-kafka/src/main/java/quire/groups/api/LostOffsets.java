@@ -109,13 +109,15 @@ public final class LostOffsets {
     /** @param question read as far as its kind */
     public CompletableFuture<byte[]> answer(ByteReader question) {
         return search(question.int64(), PartitionRef.named(question.string(), question.int32()), question.int32())
-                .thenApply(end -> new ByteWriter().int32(end.epoch()).int64(end.offset()).toArray());
+                .thenApply(end ->
+                        new ByteWriter().int32(end.epoch()).int64(end.offset()).toArray());
     }
 
     private CompletableFuture<EpochEnd> search(long topicNumber, PartitionRef partition, int epoch) {
         return directory
                 .locateForCertain(List.of(new Directory.Question(partition, Directory.NO_EPOCH)), worker)
-                .thenCompose(found -> found.getFirst() instanceof Location.Here here && here.topic().number() == topicNumber
+                .thenCompose(found -> found.getFirst() instanceof Location.Here here
+                                && here.topic().number() == topicNumber
                         ? here.journal()
                                 .findEpochEnd(here.topic(), here.route(), epoch)
                                 .thenCompose(end -> directory.isStillHere(here)
