@@ -17,12 +17,18 @@ before its neighbours' silent producers did, and a handoff made all its rows loo
 
 **Cost.** While a table overflows, some producers' first batches wait for a search, which their tenant's `bytes-out` pays for. On a busy
 partition that can be minutes of its log. With a slow disk under the leader, eight reads of eight stretches once held such a producer
-up for over 10 s in the simulator, so stretches that lie close together are read in one go. A partition that has had producers evicted takes up to 500 bytes more. Checkpoints and the
+up for over 10 s in the simulator, so stretches that lie close together are read in one go. A partition that has had producers evicted takes up to 800 bytes more. Checkpoints and the
 peer port have new versions.
 
 **What failed.** A joined stretch first kept the *shortest* of its producers' unbroken runs. In 3 of 3,000 schedules a Java producer's stored
-batch, since deleted, was then called out of order. It now keeps the longest. That would confirm a batch that isn't stored only for a client that
-went back to a later batch while this one was unanswered, which no stock client does, and was then evicted.
+batch, since deleted, was then called out of order. Keeping the *longest* confirmed a batch that its producer had skipped. Now a stretch keeps the range of
+ids of the producers whose runs don't begin at zero, and the shortest of those runs. A deleted batch outside what that proves gets REQUEST_TIMED_OUT, which says
+neither yes nor no. That costs a Java producer its delivery timeout; the simulator's producers give such a batch up after five of those answers.
+
+**Found in review** (all in `EvictedProducerTest`).
+- An evicted producer could skip a batch although the search had found its last one. It is now held to that, like one that is remembered.
+- A stretch was dropped after 15 minutes, so a later retry was stored twice. Stretches are now joined for a day, while two fit in 4,096 offsets. Beyond that, a producer
+  that came back would wait for hours of log to be read, and refusing it would stop an honest client, so a retry that late can still be a duplicate.
 
 **What is left.** If the row is evicted *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
 tells that retry from a new batch. Any number of producers can be in that state, so every way out gives up something else:

@@ -21,3 +21,10 @@ each retry would never get through. A connection keeps up to 1,024 refusals, out
 
 **What failed.** With 256 refusals for a tenant, oldest out first, a producer of 300 partitions lost each before its retry came
 (`ManyForgottenProducersTest`). So a full memory keeps what it has, and a refusal makes way only after 30 s without a batch.
+
+**Found in review.** A node that hears no controller closes the connections of clients that ask for a journal from which it has stood down. That could come between
+every refusal and its retry on a healthy journal. A connection is now spared such closes for 3 to 4 s after its first idempotent append
+(`ProduceTest.aJournalThatHasStoodDown…`).
+
+**What is left.** The rule trusts a client to send its oldest batch first. One that sends a later batch twice in a row, on one connection, to a partition that has
+nothing left to compare it with, looks exactly like one whose earlier batches were all answered.

@@ -4,10 +4,36 @@ package quire.model;
  * A stretch of a partition that holds the latest batches of some producers which its journal had no room to remember.
  *
  * @param timeMillis the journal time of the last of them
- * @param longestRun none of those producers had written more records than this without a gap
+ * @param resumed those of them that hadn't written every sequence from zero without being forgotten
  */
 public record ForgottenStretch(
-        long startOffset, long endOffset, long lowestProducer, long highestProducer, long timeMillis, int longestRun) {
+        long startOffset, long endOffset, long lowestProducer, long highestProducer, long timeMillis, Resumed resumed) {
+
+    /** @param shortestRun each of these producers had written at least so many records without a gap */
+    public record Resumed(long lowestProducer, long highestProducer, int shortestRun) {
+        public static final Resumed NONE = new Resumed(Long.MAX_VALUE, -1, Integer.MAX_VALUE);
+
+        Resumed joinedTo(Resumed other) {
+            return new Resumed(
+                    Math.min(lowestProducer, other.lowestProducer),
+                    Math.max(highestProducer, other.highestProducer),
+                    Math.min(shortestRun, other.shortestRun));
+        }
+
+        void write(ByteWriter out) {
+            out.int64(lowestProducer).int64(highestProducer).int32(shortestRun);
+        }
+
+        static Resumed read(ByteReader in) {
+            return new Resumed(in.int64(), in.int64(), in.int32());
+        }
+    }
+
+    /** How many of a producer's last records certainly have no gap between them. */
+    public int provenRun(long producerId, int nextSequence) {
+        boolean mayHaveResumed = producerId >= resumed.lowestProducer && producerId <= resumed.highestProducer;
+        return mayHaveResumed ? Math.min(resumed.shortestRun, nextSequence) : nextSequence;
+    }
 
     public boolean mayHold(long producerId) {
         return producerId >= lowestProducer && producerId <= highestProducer;
@@ -20,12 +46,12 @@ public record ForgottenStretch(
                 Math.min(lowestProducer, other.lowestProducer),
                 Math.max(highestProducer, other.highestProducer),
                 Math.max(timeMillis, other.timeMillis),
-                Math.max(longestRun, other.longestRun));
+                resumed.joinedTo(other.resumed));
     }
 
     public ForgottenStretch withClockAhead(long millis) {
         return new ForgottenStretch(
-                startOffset, endOffset, lowestProducer, highestProducer, timeMillis + millis, longestRun);
+                startOffset, endOffset, lowestProducer, highestProducer, timeMillis + millis, resumed);
     }
 
     public void write(ByteWriter out) {
@@ -34,10 +60,11 @@ public record ForgottenStretch(
                 .int64(lowestProducer)
                 .int64(highestProducer)
                 .int64(timeMillis)
-                .int32(longestRun);
+                .struct(resumed, Resumed::write);
     }
 
     public static ForgottenStretch read(ByteReader in) {
-        return new ForgottenStretch(in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.int32());
+        return new ForgottenStretch(
+                in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.struct(Resumed::read));
     }
 }

@@ -8,6 +8,9 @@ import quire.model.ForgottenStretch;
 final class ForgottenStretches {
     static final int MAX_KEPT = 8;
 
+    /** A stretch of so many offsets is quick to search, so it is worth keeping for a retry that no default allows. */
+    private static final int SHORT_OFFSETS = 4096;
+
     private ForgottenStretches() {}
 
     /** A partition forgets its producers in the order in which they last wrote, so the list is in the order of offsets. */
@@ -20,27 +23,31 @@ final class ForgottenStretches {
                 producerId,
                 producerId,
                 forgotten.timeMillis(),
-                forgotten.run()));
+                forgotten.run() >= forgotten.nextSequence()
+                        ? ForgottenStretch.Resumed.NONE
+                        : new ForgottenStretch.Resumed(producerId, producerId, forgotten.run())));
         stretches.removeIf(stretch -> nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS);
         if (stretches.size() > MAX_KEPT) {
-            if (nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {
+            int closest = closestPair(stretches);
+            if (lengthOfPair(stretches, closest) > SHORT_OFFSETS
+                    && nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {
                 stretches.removeFirst();
             } else {
-                joinClosest(stretches);
+                ForgottenStretch next = stretches.remove(closest + 1);
+                stretches.set(closest, stretches.get(closest).joinedTo(next));
             }
         }
         return List.copyOf(stretches);
     }
 
-    private static void joinClosest(List<ForgottenStretch> stretches) {
+    private static int closestPair(List<ForgottenStretch> stretches) {
         int closest = 0;
         for (int i = 1; i < stretches.size() - 1; i++) {
             if (lengthOfPair(stretches, i) < lengthOfPair(stretches, closest)) {
                 closest = i;
             }
         }
-        ForgottenStretch next = stretches.remove(closest + 1);
-        stretches.set(closest, stretches.get(closest).joinedTo(next));
+        return closest;
     }
 
     private static long lengthOfPair(List<ForgottenStretch> stretches, int first) {

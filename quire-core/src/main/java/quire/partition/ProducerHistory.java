@@ -38,14 +38,14 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
 
     /**
      * For a forgotten producer whose latest batch was found in one of these stretches. If it shares that with others, its run may
-     * be taken for longer than it was. But a run begins only where its producer went back to, so no batch before it is retried.
+     * be taken for shorter than it was, but never for longer.
      */
     static ProducerHistory recalled(byte[] latest, List<ForgottenStretch> stretches) {
         ProducerHistory alone = after(null, latest, 0, 0);
         int run = stretches.stream()
                 .filter(each -> alone.latestOffset() >= each.startOffset() && alone.latestOffset() < each.endOffset())
-                .mapToInt(ForgottenStretch::longestRun)
-                .max()
+                .mapToInt(each -> each.provenRun(Batches.producerId(latest), alone.nextSequence()))
+                .min()
                 .orElse(0);
         return new ProducerHistory(alone.epoch, 0, 0, Math.max(run, alone.run), alone.batches);
     }

@@ -26,8 +26,9 @@ public final class Sequencer {
      * Older than the batches that are remembered. Only the log can tell where its original is, at or before an offset.
      *
      * @param isCertain whether it lies in its producer's unbroken run, so that it was stored even if it can't be found
+     * @param wasEvicted whether its producer's run may be longer than is known, so that the batch may be stored anyway
      */
-    public record OldRepeat(long latestOffset, boolean isCertain) implements Verdict {}
+    public record OldRepeat(long latestOffset, boolean isCertain, boolean wasEvicted) implements Verdict {}
 
     /** It can be judged only once these have been searched for its producer's latest batch. */
     public record MayBeForgotten(List<ForgottenStretch> stretches) implements Verdict {}
@@ -70,9 +71,8 @@ public final class Sequencer {
             return fresh;
         }
         if (historyOf(new ProducerKey(partitionId, producerId)) instanceof ProducerHistory history) {
-            Verdict old = judgeIfOld(batch, history);
-            int next = Batches.producerEpoch(batch) == history.epoch() ? history.nextSequence() : 0;
-            return old != null ? old : Batches.baseSequence(batch) == next ? fresh : Refusal.DOES_NOT_FOLLOW;
+            Verdict old = judgeIfOld(partitionId, batch, history);
+            return old != null ? old : follows(batch, history) ? fresh : Refusal.DOES_NOT_FOLLOW;
         }
         Partition partition = committed.partition(partitionId);
         if (partition != null && judgeIfForgotten(batch, partition, sender.recalled()) instanceof Verdict verdict) {
@@ -85,20 +85,29 @@ public final class Sequencer {
         return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
     }
 
-    /** Null if nothing that is retained says that the batch is old. */
-    private static @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, @Nullable Recalled recalled) {
+    private static boolean follows(byte[] batch, ProducerHistory history) {
+        int next = Batches.producerEpoch(batch) == history.epoch() ? history.nextSequence() : 0;
+        return Batches.baseSequence(batch) == next;
+    }
+
+    /** Null if nothing that is retained says that the batch is old, or leaves a gap. */
+    private @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, @Nullable Recalled recalled) {
         if (recalled == null) {
             List<ForgottenStretch> stretches = partition.stretchesThatMayHold(Batches.producerId(batch));
             return stretches.isEmpty() ? null : new MayBeForgotten(stretches);
         }
-        // What was found still holds if it has been deleted since.
-        return recalled.latestBatch() instanceof byte[] latest
-                ? judgeIfOld(batch, ProducerHistory.recalled(latest, partition.forgottenStretches()))
-                : null;
+        if (!(recalled.latestBatch() instanceof byte[] latest)) {
+            return null;
+        }
+        ProducerHistory history = ProducerHistory.recalled(latest, partition.forgottenStretches());
+        // What was found is stored even if it has been deleted since. But then a later batch may have gone unread.
+        boolean leavesGap = !follows(batch, history) && history.endOffset() > partition.firstRetainedOffset();
+        Verdict old = judgeIfOld(partition.id(), batch, history);
+        return old == null && leavesGap ? Refusal.DOES_NOT_FOLLOW : old;
     }
 
     /** Null if the batch comes after the producer's latest. */
-    private static @Nullable Verdict judgeIfOld(byte[] batch, ProducerHistory history) {
+    private @Nullable Verdict judgeIfOld(long partitionId, byte[] batch, ProducerHistory history) {
         if (Batches.producerEpoch(batch) != history.epoch()) {
             return Batches.producerEpoch(batch) < history.epoch() ? Refusal.STALE_EPOCH : null;
         }
@@ -110,9 +119,11 @@ public final class Sequencer {
             return null;
         }
         long latestOffset = history.latestOffsetOfForgotten(batch);
+        boolean wasEvicted = committed.partition(partitionId) instanceof Partition partition
+                && partition.forgottenStretches().stream().anyMatch(each -> each.mayHold(Batches.producerId(batch)));
         return latestOffset == ProducerHistory.NOT_SEEN
                 ? Refusal.DOES_NOT_FOLLOW
-                : new OldRepeat(latestOffset, history.isInRun(batch));
+                : new OldRepeat(latestOffset, history.isInRun(batch), wasEvicted);
     }
 
     public void appended(Entry entry, Payload.Batch batch) {

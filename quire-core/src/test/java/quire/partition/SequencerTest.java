@@ -118,8 +118,8 @@ class SequencerTest {
         commit();
         failOver();
 
-        assertThat(send(1, 0, 40, 1)).isEqualTo(new Sequencer.OldRepeat(100, true));
-        assertThat(send(1, 0, 39, 1)).isEqualTo(new Sequencer.OldRepeat(99, false));
+        assertThat(send(1, 0, 40, 1)).isEqualTo(new Sequencer.OldRepeat(100, true, false));
+        assertThat(send(1, 0, 39, 1)).isEqualTo(new Sequencer.OldRepeat(99, false, false));
     }
 
     @Test

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import quire.broker.ServingState;
 import quire.model.JournalRow;
 import quire.model.Topic;
 
@@ -195,6 +196,17 @@ class ProduceTest {
         node.broker.setLeader(0, InMemoryBroker.NODE);
 
         assertThat(write(client, ORDERS, 0, idempotent(2))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    @Test
+    void aJournalThatHasStoodDownDoesNotCloseTheConnectionBeforeAnothersRetry() {
+        node.broker.setStanding(ServingState.ADRIFT);
+        node.broker.depose(topic.birthJournal(1));
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(write(client, ORDERS, 1, idempotent(1))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NONE);
     }
 
     @Test

@@ -25,7 +25,7 @@ final class PartitionHistory {
     private final SimulatedPartition partition;
     private final NavigableMap<Long, Batch> batches = new TreeMap<>();
     private final Map<Long, Integer> nextSequences = new HashMap<>();
-    private final Set<Attempt.Content> idempotent = new HashSet<>();
+    private final Map<Attempt.Content, Long> idempotent = new HashMap<>();
     private final Map<Long, Long> endOffsets = new HashMap<>();
     private final Set<Long> derailed = new HashSet<>();
     private long startOffset;
@@ -104,7 +104,7 @@ final class PartitionHistory {
         }
         expectSequence(producer, content.sequence() + content.records());
         endOffsets.put(producer, nextOffset + content.records());
-        idempotent.add(content);
+        idempotent.put(content, nextOffset + content.records());
     }
 
     /** Whether it has met that duplicate. Its later batches then don't follow what the journal has. */
@@ -117,7 +117,12 @@ final class PartitionHistory {
     }
 
     boolean hasCommitted(Attempt.Content content) {
-        return idempotent.contains(content);
+        return idempotent.containsKey(content);
+    }
+
+    /** Whether it is stored, but the journal may have nothing left to tell that by. */
+    boolean mayBeUnprovable(Attempt.Content content) {
+        return mayForgetProducers && idempotent.getOrDefault(content, Long.MAX_VALUE) <= startOffset;
     }
 
     void onProducersExpired() {

@@ -56,17 +56,19 @@ final class OutOfSequenceWrites {
                 write,
                 Key.ofOriginal(write),
                 () -> LogSearch.forOriginal(write, repeat.latestOffset()),
-                (searched, search) -> answerAfterLeg(searched, search, repeat.isCertain()));
+                (searched, search) -> answerAfterLeg(searched, search, repeat));
     }
 
-    private void answerAfterLeg(ProducedBatch write, LogSearch search, boolean isCertain) {
+    private void answerAfterLeg(ProducedBatch write, LogSearch search, Sequencer.OldRepeat repeat) {
         byte[] original = search.found();
+        // Neither "stored" nor "out of order" would be known to be true.
+        boolean isUnknowable = original == null && repeat.wasEvicted() && led.startOffset(write.pieceId()) > 0;
         if (original != null && isCopy(write.batch(), original)) {
             long startOffset = led.startOffset(write.pieceId());
             write.done().accept(new AppendResult(Outcome.OK, Batches.baseOffset(original), startOffset));
-        } else if (original == null && isCertain) {
+        } else if (original == null && repeat.isCertain()) {
             write.done().accept(new AppendResult(Outcome.ALREADY_STORED, -1, -1));
-        } else if (search.isFinished()) {
+        } else if (search.isFinished() && !isUnknowable) {
             refuse(write);
         } else {
             write.refuse(Outcome.TIMED_OUT, telemetry);

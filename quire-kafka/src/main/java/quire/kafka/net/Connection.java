@@ -41,6 +41,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int RECHECK_REPLIES_MILLIS = 50;
 
+    /** Longer than a stock producer's back-off. */
+    private static final int SPARED_SECONDS = 4;
+
     private enum State {
         OPEN,
         /** Starts nothing more, and closes when all is answered. */
@@ -89,6 +92,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** What is charged to its tenant for the writes that it left behind. */
     private long leftoverBytes;
+
+    /** Negative until it has carried an idempotent producer's batch to a journal. */
+    private long sparedUntilSeconds = -1;
 
     Connection(SocketChannel channel, Loop loop, Visitor visitor) {
         this.channel = channel;
@@ -322,6 +328,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         outbox.finished(exchange);
         attendSoon();
+    }
+
+    void spareOnce() {
+        if (sparedUntilSeconds < 0) {
+            sparedUntilSeconds = loop.seconds() + SPARED_SECONDS;
+        }
+    }
+
+    boolean isSpared() {
+        return loop.seconds() < sparedUntilSeconds;
     }
 
     void hold(boolean hold) {

@@ -233,6 +233,23 @@ public final class Exchange {
         loop().execute(connection::dismiss);
     }
 
+    /** Dismisses a client so that it asks another node, unless it is {@link #spareConnection spared} for now. */
+    public void sendClientAway() {
+        loop().execute(() -> {
+            if (!connection.isSpared()) {
+                var _ = connection.dismiss();
+            }
+        });
+    }
+
+    /**
+     * On the loop. A batch that is refused as early gets in only by a retry on the same connection, so each connection has a
+     * few seconds, once, in which its client isn't sent away.
+     */
+    public void spareConnection() {
+        connection.spareOnce();
+    }
+
     /**
      * Answers with what {@code start} gives for a copy of the body. It runs in the background if the request is large,
      * and throws only what {@link #parse} does.

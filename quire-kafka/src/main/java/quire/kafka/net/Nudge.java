@@ -52,7 +52,7 @@ public final class Nudge implements Endpoint {
         asksWhileAdrift = now - lastAskNanos < REPEAT_NANOS ? asksWhileAdrift + 1 : 1;
         lastAskNanos = now;
         if (asksWhileAdrift >= ASKS_BEFORE_NUDGE) {
-            exchange.dismissClient();
+            exchange.sendClientAway();
         }
     }
 }

@@ -179,6 +179,9 @@ final class ProduceCall {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
         } else {
             exchange.allowance().chargeWrite(topic, batch.length);
+            if (wantsReply && Batches.producerId(batch) >= 0) {
+                exchange.spareConnection();
+            }
             write.batch = null;
             write.topic = topic;
             unfinished.incrementAndGet();
@@ -232,7 +235,7 @@ final class ProduceCall {
             exchange.finishWithoutReply();
         }
         if (sendsAway) {
-            exchange.dismissClient();
+            exchange.sendClientAway();
         }
     }
 }

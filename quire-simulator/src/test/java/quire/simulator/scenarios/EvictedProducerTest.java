@@ -1,5 +1,7 @@
 package quire.simulator.scenarios;
 
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +110,76 @@ class EvictedProducerTest {
         orders.produce(batch(0)).awaitOutcome();
 
         assertThat(orders.consumeAll()).doesNotContain("paid");
+    }
+
+    /** librdkafka can send a batch ahead of its oldest, and would take its success for that of both. */
+    @Test
+    void itCannotSkipABatchWhileItsLastIsRetained() {
+        write(0, 1);
+        pushOut();
+
+        assertThat(orders.produceTwice(batch(2)).awaitOutcome()).isEqualTo(Outcome.OUT_OF_ORDER_SEQUENCE);
+        orders.produce(batch(1)).awaitAcknowledged();
+    }
+
+    @Test
+    void aBatchThatItSkippedIsNotConfirmedForAnotherProducersLongerRun() {
+        startAgainAtFiveBesideALongRun();
+
+        assertThat(orders.produce(batch(4)).awaitOutcome()).isEqualTo(Outcome.TIMED_OUT);
+    }
+
+    @Test
+    @ExpectedToFail("Its stretch knows only the shortest run of those that had come back")
+    void aDeletedBatchIsConfirmedThoughItsStretchHasAShorterRun() {
+        startAgainAtFiveBesideALongRun();
+
+        assertThat(orders.produce(batch(5)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+    }
+
+    /** Producer 25 writes 5 and 6 but never 4, is pushed out with a longer run and a shorter one, and 5 is deleted. */
+    private void startAgainAtFiveBesideALongRun() {
+        orders.produce(Content.idempotent("back", 3, 0)).awaitAcknowledged();
+        pushOut();
+        orders.produce(new Content("long", 9, 27, 0)).awaitAcknowledged();
+        orders.skipSequences(25, 5);
+        long first = orders.produceTwice(batch(5)).awaitAcknowledged();
+        write(6, 7);
+        orders.produce(Content.idempotent("long", 27, 9)).awaitAcknowledged();
+        orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
+        pushOut(100);
+        cluster.await(orders.trimVia(orders.leader(), first + 1));
+    }
+
+    @Test
+    void aRetryIsRecognisedAfterAnHour() {
+        write(0, 1);
+        pushOut();
+        cluster.runFor(ofHours(1));
+        pushOut(100);
+
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("A search of so much of the log would hold up every producer that comes back")
+    void aLateRetryIsNoDuplicateOnABusyPartition() {
+        write(0, 1);
+        for (int producer = 100; producer < 140; producer++) {
+            orders.produce(new Content("many", 2500, producer, 0)).awaitAcknowledged();
+            cluster.runFor(ofMinutes(2));
+        }
+
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail("After a day nothing is kept of a producer, so that an idle partition costs nothing")
+    void aRetryAfterADayIsNoDuplicate() {
+        write(0, 1);
+        cluster.runFor(ofHours(25).plusSeconds(5));
+
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
     }
 
     private void write(int fromSequence, int toSequence) {
