@@ -4,7 +4,7 @@
 
 **Cause.** The front end answered a dry run itself, and the limits were known only to the controller.
 
-**Fix.** Both ask `PartitionLimits`: the quota, the cluster's cap and too few nodes. `DryRun` counts the request's earlier topics, as the controller would. It doesn't
-apply the limit on how many changes one call may make.
+**Fix.** Both ask `PartitionLimits`: the quota, the cluster's cap and too few nodes. `DryRun` counts the request's earlier topics, as the controller would.
+It also refuses a call that makes more changes than one may, as the real one is.
 
-**Test.** `AdminTest.aDryRunMeetsTheQuota…`. **Cost.** None to speak of.
+**Tests.** `AdminTest.aDryRunMeetsTheQuota…` and `.aDryRunOfMoreChanges…`. **Cost.** None to speak of.

@@ -1,5 +1,6 @@
 package quire.kafka;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quire.kafka.Requests.batch;
@@ -99,6 +100,18 @@ class AdminTest {
                         .all(),
                 Errors.POLICY_VIOLATION,
                 "at most 10");
+    }
+
+    @Test
+    void aDryRunOfMoreChangesThanOneCallMayMakeIsRefusedWhole() {
+        node.broker.putTenant("shop", List.of(), Map.of(Quota.PARTITIONS, 10L));
+        List<NewTopic> topics = IntStream.range(0, 2001)
+                .mapToObj(index -> new NewTopic("shop.t" + index, 1, (short) 3))
+                .toList();
+
+        var answers = admin.createTopics(topics, new CreateTopicsOptions().validateOnly(true));
+
+        answers.values().values().forEach(each -> assertRefused(each, Errors.POLICY_VIOLATION, "none was made"));
     }
 
     @Test

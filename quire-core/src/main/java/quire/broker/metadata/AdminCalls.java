@@ -61,7 +61,7 @@ public final class AdminCalls {
             return;
         }
         AdminResult refusal = commands.size() > most
-                ? AdminResult.refused(Code.OVER_QUOTA, "one call may make at most " + most + " changes; none was made")
+                ? AdminCallers.tooMany(most)
                 : AdminResult.refused(Code.THROTTLED, "too many earlier changes are waiting; try again");
         done.accept(Collections.nCopies(commands.size(), refusal));
     }

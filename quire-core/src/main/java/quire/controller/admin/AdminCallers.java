@@ -1,5 +1,6 @@
 package quire.controller.admin;
 
+import quire.model.AdminResult;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,12 @@ public final class AdminCallers {
     /** Enough to create all that its quota allows, and delete it again. No more may wait on a node, or go unpaced. */
     public static int mostCommandsAtOnce(String caller, Tenants tenants) {
         return 2 * Math.clamp(partitionLimit(caller, tenants), LEAST_COMMANDS / 2, MOST_COMMANDS / 2);
+    }
+
+    /** The answer to each command of a call that has more than {@link #mostCommandsAtOnce}. */
+    public static AdminResult tooMany(int most) {
+        return AdminResult.refused(
+                AdminResult.Code.OVER_QUOTA, "one call may make at most " + most + " changes; none was made");
     }
 
     static long partitionLimit(String caller, Tenants tenants) {

@@ -1,5 +1,6 @@
 package quire.controller.placement;
 
+import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -121,6 +122,19 @@ public final class ReplicaPlacer {
             }
         }
         return crowding;
+    }
+
+    /** Those that could take the source's replica without it leaving all the copies on one host, or in one rack. */
+    List<NodeInfo> keepingApart(JournalRow row, NodeInfo source, List<NodeInfo> candidates) {
+        List<NodeInfo> staying =
+                row.replicasBut(source.id()).stream().map(topology::node).toList();
+        Predicate<NodeInfo> onTheirHost = node -> staying.stream().allMatch(node::sharesHostWith);
+        Predicate<NodeInfo> inTheirRack = node ->
+                !node.rack().isEmpty() && staying.stream().map(NodeInfo::rack).allMatch(node.rack()::equals);
+        return candidates.stream()
+                .filter(node -> onTheirHost.test(source) || !onTheirHost.test(node))
+                .filter(node -> inTheirRack.test(source) || !inTheirRack.test(node))
+                .toList();
     }
 
     /** Of the replicas that share a host, the one on the node that holds most. The preferred leader stays. */

@@ -1,5 +1,6 @@
 package quire.controller.placement;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Objects;
@@ -38,6 +39,32 @@ class HostsTest {
         model.runUntilStill();
 
         assertThat(model.journals()).allMatch(row -> hostsOf(row, model) == 3 && !row.isMoving());
+    }
+
+    @Test
+    void theLastCopyOnAnotherHostStaysThereThoughItsDiskIsFull() {
+        var model = new PoolModel(PoolLayout.of(0, 4), _ -> "");
+        model.addNodes(9, HostsTest::hostOf);
+        model.use();
+
+        IntStream.range(0, 6).forEach(model::fillUp);
+        model.run(70);
+        model.runUntilStill();
+
+        assertThat(model.copied).isNotEmpty();
+        assertThat(model.journals()).allMatch(row -> hostsOf(row, model) == 2);
+    }
+
+    @Test
+    void soDoesTheLastInAnotherRack() {
+        var model = PoolModel.inUse(6, 2, 4);
+
+        IntStream.of(0, 2, 4).forEach(model::fillUp);
+        model.run(70);
+        model.runUntilStill();
+
+        assertThat(model.copied).isNotEmpty();
+        assertThat(model.journals()).allMatch(row -> model.racksOf(row) == 2);
     }
 
     private static String hostOf(int node) {

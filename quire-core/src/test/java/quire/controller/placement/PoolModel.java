@@ -97,6 +97,10 @@ final class PoolModel {
         tenantsJournals().forEach(row -> space.reportSize(row.id(), 1));
     }
 
+    void fillUp(int node) {
+        space.reportFull(node, true);
+    }
+
     void cramp(int node) {
         cramped = node;
     }
@@ -119,7 +123,7 @@ final class PoolModel {
                 if (node.isRunning()) {
                     detector.answered(node, false);
                     mover.report(node.id(), List.of());
-                    space.reportRoom(node.id(), stored(node.id()) < capacity && node.id() != cramped);
+                    space.reportRoom(node.id(), stored(node.id()) < capacity && node.id() != cramped && !space.isFull(node.id()));
                 }
             }
             copy();

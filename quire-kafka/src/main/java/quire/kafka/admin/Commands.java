@@ -72,21 +72,20 @@ final class Commands {
         if (pending.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
+        List<AdminCommand> commands = pending.stream().map(Pending::command).toList();
         if (validateOnly) {
-            var dryRun = new DryRun(broker.cluster());
-            pending.forEach(each -> each.answer().accept(errorFor(each.command(), dryRun.judge(each.command()))));
+            answer(new DryRun(broker.cluster()).judge(commands));
             return CompletableFuture.completedFuture(null);
         }
         int timeout = timeoutMillis <= 0 ? DEFAULT_TIMEOUT_MILLIS : Math.min(timeoutMillis, MAX_TIMEOUT_MILLIS);
-        return broker.administer(pending.stream().map(Pending::command).toList(), timeout)
-                .thenAcceptAsync(
-                        results -> {
-                            for (int i = 0; i < pending.size(); i++) {
-                                Pending each = pending.get(i);
-                                each.answer().accept(errorFor(each.command(), results.get(i)));
-                            }
-                        },
-                        executor);
+        return broker.administer(commands, timeout).thenAcceptAsync(this::answer, executor);
+    }
+
+    private void answer(List<AdminResult> results) {
+        for (int i = 0; i < pending.size(); i++) {
+            Pending each = pending.get(i);
+            each.answer().accept(errorFor(each.command(), results.get(i)));
+        }
     }
 
     /** A message may quote a name that is itself as long as a reply's strings can be. */

@@ -1,5 +1,8 @@
 package quire.kafka.admin;
 
+import quire.controller.admin.AdminCallers;
+import java.util.Collections;
+import java.util.List;
 import java.util.HashMap;
 import java.util.Map;
 import quire.model.AdminCommand;
@@ -21,7 +24,14 @@ final class DryRun {
         this.catalog = cluster.catalog();
     }
 
-    AdminResult judge(AdminCommand command) {
+    List<AdminResult> judge(List<AdminCommand> commands) {
+        int most = AdminCallers.mostCommandsAtOnce(AdminCallers.of(commands, catalog), catalog.tenants());
+        return commands.size() > most
+                ? Collections.nCopies(commands.size(), AdminCallers.tooMany(most))
+                : commands.stream().map(this::judge).toList();
+    }
+
+    private AdminResult judge(AdminCommand command) {
         return switch (command) {
             case AdminCommand.CreateTopic create -> add(create.name(), 0, create.partitions());
             case AdminCommand.GrowTopic(long number, int partitions) ->
