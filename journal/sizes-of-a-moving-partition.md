@@ -9,4 +9,8 @@ easily overlook it. Usage must still give the traffic, so it counts `unsizedPart
 
 **Tests.** `MovingPartitionTest.aListingOfSizesIsRefused…` and `.usageSaysHowMany…`.
 
-**Cost.** A node lists no sizes of a topic while one of its partitions is stuck on its way there. A sum over nodes is still not of one moment.
+**Cost.** A node lists no sizes of a topic while one of its partitions is stuck on its way there.
+
+**Found in review.** `quire tenant usage` still missed or repeated a partition that changed nodes between two nodes' answers, and exited 0. Each answer now carries a digest of who led what,
+and the command asks again for 3 s, and then exits 1, if they differ (`StaleNodeTest.sharesOfDifferentMoments…`, `PlacementDigestTest`). For all tenants at once it can so fail for as long as the cluster is rebalancing.
+DescribeLogDirs needs nothing: each node's answer is true and names its partitions, and the protocol has no sum.

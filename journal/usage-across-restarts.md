@@ -13,3 +13,6 @@ overwritten in turn, so one is always whole and a full disk needs no new room. E
 
 **Still open.** A crash loses up to five seconds that were never reported; closing that takes a flush for every fetch. A lost disk or a retired node loses that node's share
 (`UsageTest.itOutlastsALostDisk`). Committing the totals to a journal would close that, and has not been tried.
+
+**Found in review.** A read error at the start was taken for no totals, and the next save overwrote both files. The node now saves nothing until it has read them, tries again at each save, and
+adds them to what it has counted meanwhile. Until then `sinceMillis` is 0, and `quire tenant usage` fails (`UsageKeeperTest`).

@@ -1,5 +1,8 @@
 package quire.cli;
 
+import java.util.stream.Stream;
+import quire.http.ApiException;
+import java.util.Objects;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +39,35 @@ final class ClusterApi {
     /** May be out of date, if none of the bootstrap nodes reaches a controller. */
     ClusterReport cluster() {
         return call(ApiClient::cluster);
+    }
+
+    /**
+     * If the asked node may be out of date, the controller's own account. The node may also be cut off from controllers that
+     * this command can reach, so those that it didn't hear are tried too.
+     */
+    Optional<ClusterReport> betterThan(ClusterReport asked) {
+        if (asked.current()) {
+            return Optional.empty();
+        }
+        return asked.nodes().stream()
+                .filter(node -> node.id() != asked.askedNode())
+                .flatMap(node -> Objects.equals(asked.controller(), node.id())
+                        ? accountOf(node, TIMEOUT).stream()
+                        : node.controller() && node.report() == null
+                                ? accountOf(node, PROBE_TIMEOUT).filter(ClusterReport::current).stream()
+                                : Stream.empty())
+                .findFirst();
+    }
+
+    /** @param patience for a first question, so that a frozen node needn't cost the whole timeout */
+    private Optional<ClusterReport> accountOf(ClusterReport.Node node, Duration patience) {
+        try {
+            Address address = Bootstrap.parse(node.address());
+            var _ = new ApiClient(address, patience, bootstrap.access()).notReady();
+            return Optional.of(of(address).cluster());
+        } catch (IOException | ApiException _) {
+            return Optional.empty();
+        }
     }
 
     /** For whatever says "done" or "there is none". It waits out an election, and then fails. */

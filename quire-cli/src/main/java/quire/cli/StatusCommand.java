@@ -1,5 +1,6 @@
 package quire.cli;
 
+import java.util.Optional;
 import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -25,8 +26,14 @@ final class StatusCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterReport cluster = api.cluster();
+        ClusterReport asked = api.cluster();
+        Optional<ClusterReport> better = api.betterThan(asked);
+        ClusterReport cluster = better.orElse(asked);
         output.print(cluster, () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster));
+        // With no controller there is no better word to be had, and the first line says that the cluster is unavailable.
+        if (better.isEmpty() && cluster.controller() instanceof Integer controller && controller != cluster.askedNode()) {
+            ClusterApi.requireCurrent(cluster);
+        }
     }
 
     private static Table nodes(ClusterReport cluster) {

@@ -1,5 +1,8 @@
 package quire.cli;
 
+import quire.http.TenantReport.NodeUsage;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,25 +63,28 @@ final class TenantUsageCommand implements Callable<Integer> {
         return gaps.isEmpty() ? 0 : CommandFailure.FAILED;
     }
 
-    /** Returns whether every partition had a size. */
+    /** Returns whether every partition was sized once. */
     private boolean addUp(ClusterReport cluster) {
         totals.clear();
         gaps.clear();
+        Set<String> placements = new HashSet<>();
         for (ClusterReport.Node node : cluster.nodes()) {
             try {
-                new TenantClient(api.of(Bootstrap.parse(node.address())))
-                        .usage(tenant)
-                        .tenants()
-                        .forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
+                NodeUsage share = new TenantClient(api.of(Bootstrap.parse(node.address()))).usage(tenant);
+                share.tenants().forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
+                placements.add(share.placement());
+                if (share.sinceMillis() == 0) {
+                    gaps.add("Node " + node.id() + " can't read the totals of its earlier runs, so they are missing.");
+                }
             } catch (IOException _) {
                 gaps.add("Node " + node.id() + " doesn't answer, so its share is missing.");
             }
         }
-        boolean sized = totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)
+        boolean sized = placements.size() <= 1 && !placements.contains("") && totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)
                 && cluster.journals().stream()
                         .allMatch(journal -> journal.leader() != null || journal.partitions() == 0);
         if (!sized) {
-            gaps.add("Some partitions are moving or have no leader, so their stored bytes are missing.");
+            gaps.add("Some partitions are moving or have no leader, so their stored bytes may be missing or counted twice.");
         }
         return sized;
     }

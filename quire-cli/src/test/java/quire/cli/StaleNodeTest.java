@@ -1,5 +1,10 @@
 package quire.cli;
 
+import quire.http.TenantReport.NodeUsage;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Objects;
+import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -23,6 +28,9 @@ class StaleNodeTest {
     private static final ClusterReport STARTING = report(false);
 
     private final HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final Queue<ClusterReport> nextReports = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger placement = new AtomicInteger();
+    private volatile int placementStep;
     private volatile ClusterReport report = report(true, seven(Duty.NORMAL, 40));
     private volatile ClusterReport afterOrder = STARTING;
 
@@ -79,6 +87,32 @@ class StaleNodeTest {
         assertThat(quire(command)).isEqualTo(CommandFailure.UNREACHABLE);
     }
 
+    @Test
+    void statusAsksTheControllerAndFailsIfItHadOnlyAStaleWord() {
+        report = STARTING;
+        assertThat(quire("status")).isEqualTo(CommandFailure.UNREACHABLE);
+
+        report = report(false, here(2));
+        nextReports.add(report);
+        nextReports.add(report(true));
+        assertThat(quire("status")).isZero();
+        assertThat(nextReports).isEmpty();
+    }
+
+    @Test
+    void sharesOfDifferentMomentsAreNoSum() {
+        report = report(true, here(1), here(2));
+        assertThat(quire("tenant usage")).isZero();
+
+        placementStep = 1;
+        assertThat(quire("tenant usage")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    private ClusterReport.Node here(int id) {
+        String address = "127.0.0.1:" + (node.getAddress().getPort() - 3);
+        return new ClusterReport.Node(id, address, "", NodeState.READY, Duty.NORMAL, true, 0, 0, 0, null);
+    }
+
     private int quire(String command) {
         int clientPort = node.getAddress().getPort() - 3;
         return Quire.run((command + " --bootstrap 127.0.0.1:" + clientPort).split(" "));
@@ -88,7 +122,12 @@ class StaleNodeTest {
         if (exchange.getRequestMethod().equals("POST")) {
             report = afterOrder;
         }
-        byte[] body = new ObjectMapper().writeValueAsBytes(report);
+        Object answer = switch (exchange.getRequestURI().getPath()) {
+            case "/api/usage" -> new NodeUsage(1, 1, true, List.of(), "p" + placement.addAndGet(placementStep));
+            case "/api/cluster" -> Objects.requireNonNullElse(nextReports.poll(), report);
+            default -> report;
+        };
+        byte[] body = new ObjectMapper().writeValueAsBytes(answer);
         exchange.sendResponseHeaders(200, body.length);
         try (exchange) {
             exchange.getResponseBody().write(body);

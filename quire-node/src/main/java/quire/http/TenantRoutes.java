@@ -1,5 +1,12 @@
 package quire.http;
 
+import quire.model.Topic;
+import it.unimi.dsi.fastutil.HashCommon;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import quire.model.Route;
+import quire.model.Routing;
+import quire.model.ClusterState;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -35,13 +42,39 @@ record TenantRoutes(NodeView node, Orders orders) {
     }
 
     Response usage(Request request) {
+        long sinceMillis = node.usageSinceMillis();
+        String placement = placement(request);
         List<Usage> usage = request.has("tenant")
                 ? List.of(node.accounts().usage(request.text("tenant")))
                 : node.accounts().usage();
+        boolean stoodStill = placement.equals(placement(request));
         // So that no total falls below what was once reported. A full disk is just when an operator asks, so it is no
         // refusal.
         boolean saved = node.saveUsage();
-        return Response.json(new TenantReport.NodeUsage(node.broker().nodeId(), node.usageSinceMillis(), saved, usage));
+        return Response.json(new TenantReport.NodeUsage(node.broker().nodeId(), sinceMillis, saved, usage, stoodStill ? placement : ""));
+    }
+
+    private String placement(Request request) {
+        return placement(node.broker().cluster(), request.has("tenant") ? request.text("tenant") : null);
+    }
+
+    /** For all tenants it leaves new topics out, or it would never stand still in a large cluster. */
+    static String placement(ClusterState cluster, @Nullable String tenant) {
+        // First, so that the routing has all their journals.
+        List<Topic> topics = tenant == null ? List.of() : List.copyOf(cluster.catalog().topicsOf(tenant));
+        Routing routing = cluster.routing();
+        Stream<Route> routes = tenant == null
+                ? Stream.concat(
+                        routing.topology().journals().stream().map(row -> Route.first(0, row.id())),
+                        routing.routes().all().stream())
+                : topics.stream()
+                        .flatMap(topic -> IntStream.range(0, topic.partitionCount())
+                                .mapToObj(index -> routing.routes().of(topic, index)));
+        return Long.toHexString(routes.mapToLong(route -> {
+                    long place = HashCommon.mix(HashCommon.mix(route.pieceId()) + route.journal());
+                    return HashCommon.mix(place + routing.topology().journal(route.journal()).leader());
+                })
+                .sum());
     }
 
     /** Answers with why each tenant wasn't created, or an empty string if it was. */

@@ -1,5 +1,6 @@
 package quire.node;
 
+import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -41,15 +42,28 @@ final class UsageFiles {
         files = NAMES.stream().map(data::resolve).toList();
     }
 
-    Optional<Saved> read() {
-        List<Optional<Saved>> found = files.stream().map(UsageFiles::read).toList();
+    /** @throws IOException if neither is whole but one couldn't be read, which may pass. Nothing may be written then. */
+    Optional<Saved> read() throws IOException {
+        List<Optional<Saved>> found = new ArrayList<>();
+        IOException failure = null;
+        for (Path file : files) {
+            try {
+                found.add(read(file));
+            } catch (IOException e) {
+                found.add(Optional.empty());
+                failure = new IOException(file + ": " + e.getMessage(), e);
+            }
+        }
         Optional<Saved> latest =
                 found.stream().flatMap(Optional::stream).max(Comparator.comparingLong(Saved::generation));
+        if (latest.isEmpty() && failure != null) {
+            throw failure;
+        }
         wholeFile = found.indexOf(latest);
         return latest;
     }
 
-    private static Optional<Saved> read(Path file) {
+    private static Optional<Saved> read(Path file) throws IOException {
         try {
             var in = new ByteReader(Files.readAllBytes(file));
             byte[] body = in.bytes();
@@ -59,7 +73,7 @@ final class UsageFiles {
             return Optional.of(decode(new ByteReader(body)));
         } catch (NoSuchFileException _) {
             return Optional.empty();
-        } catch (IOException | MalformedException e) {
+        } catch (MalformedException e) {
             LOG.warn("Could not read the tenants' usage from {}: {}", file, e.getMessage());
             return Optional.empty();
         }

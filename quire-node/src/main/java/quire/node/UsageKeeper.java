@@ -25,23 +25,41 @@ final class UsageKeeper {
     private final UsageFiles files;
     private final Accounts accounts;
     private final LongSupplier clusterId;
-    private final long sinceMillis;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("usage").daemon().factory());
+
+    /** 0 until the files have been read. */
+    private volatile long sinceMillis;
+
     private long generation;
-    private List<Totals> saved;
+    private List<Totals> saved = List.of();
     private boolean isFailing;
 
     UsageKeeper(Path data, Accounts accounts, LongSupplier clusterId) {
         this.files = new UsageFiles(data);
         this.accounts = accounts;
         this.clusterId = clusterId;
-        Optional<Saved> found = files.read();
+        restore();
+    }
+
+    /** Tried again before each save, since totals that can't be read just now must not be overwritten. */
+    private boolean restore() {
+        Optional<Saved> found;
+        try {
+            found = files.read();
+        } catch (IOException e) {
+            if (!isFailing) {
+                LOG.warn("Could not read the tenants' usage, and saves none until it can. To begin from zero, delete {}: {}", UsageFiles.NAMES, e.getMessage());
+            }
+            isFailing = true;
+            return false;
+        }
         Optional<Saved> ours = found.filter(each -> each.clusterId() == clusterId.getAsLong());
-        this.generation = found.map(Saved::generation).orElse(0L);
-        this.sinceMillis = ours.map(Saved::sinceMillis).orElseGet(System::currentTimeMillis);
-        this.saved = ours.map(Saved::totals).orElse(List.of());
+        generation = found.map(Saved::generation).orElse(0L);
+        saved = ours.map(Saved::totals).orElse(List.of());
         accounts.restore(saved);
+        sinceMillis = ours.map(Saved::sinceMillis).orElseGet(System::currentTimeMillis);
+        return true;
     }
 
     void start() {
@@ -73,6 +91,9 @@ final class UsageKeeper {
     }
 
     private boolean saveChanges() {
+        if (sinceMillis == 0 && !restore()) {
+            return false;
+        }
         List<Totals> totals = accounts.totals();
         if (!isFailing && totals.equals(saved)) {
             return true;

@@ -35,9 +35,16 @@ public final class Accounts {
         this.background = background;
     }
 
-    /** Goes on from an earlier run's totals. Call it before the node has metadata, and so before anything is counted. */
+    /** Goes on from an earlier run's totals. They are added to whatever has been counted already. */
     public void restore(List<Totals> saved) {
-        saved.forEach(totals -> byTenant.put(totals.tenant(), new Account(totals, tenants)));
+        for (Totals totals : saved) {
+            if (byTenant.putIfAbsent(totals.tenant(), new Account(totals, tenants)) instanceof Account open
+                    && tenants.idOf(totals.tenant()).owns(totals.tenantId())) {
+                open.count(Quota.BYTES_IN, totals.bytesIn());
+                open.count(Quota.BYTES_OUT, totals.bytesOut());
+                open.count(Quota.REQUESTS, totals.requests());
+            }
+        }
     }
 
     public List<Totals> totals() {
