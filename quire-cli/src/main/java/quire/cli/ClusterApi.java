@@ -1,15 +1,15 @@
 package quire.cli;
 
-import java.util.stream.Stream;
-import quire.http.ApiException;
-import java.util.Objects;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import quire.http.ApiClient;
+import quire.http.ApiException;
 import quire.http.ClusterReport;
 import quire.http.StopCheck;
 import quire.model.Address;

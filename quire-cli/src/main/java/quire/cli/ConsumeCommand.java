@@ -14,10 +14,17 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +38,7 @@ import picocli.CommandLine.Parameters;
           quire topic consume acme.orders --until-end
           quire topic consume acme.orders --partition 2 --from 1000 --count 5 --json
           quire topic consume acme.orders --group acme.billing""")
-final class ConsumeCommand implements Runnable {
+final class ConsumeCommand implements Callable<Integer> {
     private static final Duration POLL = Duration.ofMillis(200);
 
     @Parameters(paramLabel = "TOPIC")
@@ -95,7 +102,7 @@ final class ConsumeCommand implements Runnable {
     }
 
     @Override
-    public void run() {
+    public Integer call() throws InterruptedException {
         toTerminal = System.console() instanceof Console console && console.isTerminal();
         boolean fromOffset = from.matches("\\d{1,18}");
         if (!fromOffset && !from.equals("start") && !from.equals("end")) {
@@ -120,6 +127,7 @@ final class ConsumeCommand implements Runnable {
             }
             printUntil(ends, consumer);
         }
+        return 0;
     }
 
     private Map<String, Object> consumerSettings(boolean fromOffset) {
@@ -147,7 +155,8 @@ final class ConsumeCommand implements Runnable {
         return found;
     }
 
-    private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer) {
+    private void printUntil(Map<TopicPartition, Long> ends, Consumer<byte[], byte[]> consumer)
+            throws InterruptedException {
         var out = new PrintStream(new BufferedOutputStream(new Stdout()));
         while (remaining > 0 && !(untilEnd && hasReached(ends, consumer))) {
             var printed = new HashMap<TopicPartition, OffsetAndMetadata>();
@@ -170,10 +179,28 @@ final class ConsumeCommand implements Runnable {
         }
     }
 
-    private boolean hasReached(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) {
-        return (group == null || membership.isSettled)
-                && consumer.assignment().stream()
-                        .allMatch(each -> consumer.position(each) >= ends.getOrDefault(each, 0L));
+    private boolean hasReached(Map<TopicPartition, Long> ends, Consumer<?, ?> consumer) throws InterruptedException {
+        if (group != null && (!membership.isSettled || consumer.assignment().isEmpty())) {
+            return membership.isSettled
+                    && othersKeep(ends.keySet(), group, consumer.groupMetadata().memberId());
+        }
+        return consumer.assignment().stream().allMatch(each -> consumer.position(each) >= ends.getOrDefault(each, 0L));
+    }
+
+    /** A member also has no partitions while it waits for another to let go of them. */
+    private boolean othersKeep(Set<TopicPartition> partitions, String groupId, String self)
+            throws InterruptedException {
+        try (Admin admin = clients.admin()) {
+            ConsumerGroupDescription found = Objects.requireNonNull(KafkaClients.await(
+                            admin.describeConsumerGroups(List.of(groupId)).all())
+                    .get(groupId));
+            return found.groupState() == GroupState.STABLE
+                    && found.members().stream()
+                            .filter(member -> !member.consumerId().equals(self))
+                            .flatMap(member -> member.assignment().topicPartitions().stream())
+                            .collect(Collectors.toSet())
+                            .containsAll(partitions);
+        }
     }
 
     private byte[] line(ConsumerRecord<byte[], byte[]> message) {

@@ -15,7 +15,8 @@ import quire.model.NodeInfo.Duty;
             "Move all of a node's replicas to other nodes, showing progress. The node may be running or lost.",
             "The moves go on if this command is interrupted; `quire maintenance disable` calls them off."
         },
-        footer = "%nExample:%n  quire node decommission 7 && quire node safe-to-stop 7 && ssh node7 systemctl disable --now quire")
+        footer =
+                "%nExample:%n  quire node decommission 7 && quire node safe-to-stop 7 && ssh node7 systemctl disable --now quire")
 final class DecommissionCommand implements Runnable {
     @Parameters(paramLabel = "NODE")
     int id;
@@ -45,7 +46,10 @@ final class DecommissionCommand implements Runnable {
                 : before.report() == null ? "The cluster will forget it." : "Stop it, and the cluster will forget it.";
         output.print(
                 Map.of("node", id, "drained", !detach),
-                () -> detach ? "Node " + id + " is being drained." : "Node " + id + (before.controller() ? " holds no replicas now. " : " holds nothing now. ") + advice);
+                () -> detach
+                        ? "Node " + id + " is being drained."
+                        : "Node " + id + (before.controller() ? " holds no replicas now. " : " holds nothing now. ")
+                                + advice);
     }
 
     private List<String> progress(ClusterReport cluster, int heldAtFirst) {

@@ -1,8 +1,8 @@
 package quire.cli;
 
-import java.util.Optional;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import quire.http.ClusterReport;
@@ -30,8 +30,11 @@ final class StatusCommand implements Runnable {
         Optional<ClusterReport> better = api.betterThan(asked);
         ClusterReport cluster = better.orElse(asked);
         output.print(cluster, () -> HealthCommand.verdict(cluster) + "\n\n" + nodes(cluster));
-        // With no controller there is no better word to be had, and the first line says that the cluster is unavailable.
-        if (better.isEmpty() && cluster.controller() instanceof Integer controller && controller != cluster.askedNode()) {
+        // With no controller there is no better word to be had, and the first line says that the cluster is
+        // unavailable.
+        if (better.isEmpty()
+                && cluster.controller() instanceof Integer controller
+                && controller != cluster.askedNode()) {
             ClusterApi.requireCurrent(cluster);
         }
     }

@@ -1,12 +1,11 @@
 package quire.cli;
 
-import quire.http.TenantReport.NodeUsage;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -16,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import quire.http.ClusterReport;
 import quire.http.TenantClient;
+import quire.http.TenantReport.NodeUsage;
 import quire.kafka.quota.Usage;
 
 @Command(
@@ -80,11 +80,14 @@ final class TenantUsageCommand implements Callable<Integer> {
                 gaps.add("Node " + node.id() + " doesn't answer, so its share is missing.");
             }
         }
-        boolean sized = placements.size() <= 1 && !placements.contains("") && totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)
+        boolean sized = placements.size() <= 1
+                && !placements.contains("")
+                && totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)
                 && cluster.journals().stream()
                         .allMatch(journal -> journal.leader() != null || journal.partitions() == 0);
         if (!sized) {
-            gaps.add("Some partitions are moving or have no leader, so their stored bytes may be missing or counted twice.");
+            gaps.add(
+                    "Some partitions are moving or have no leader, so their stored bytes may be missing or counted twice.");
         }
         return sized;
     }

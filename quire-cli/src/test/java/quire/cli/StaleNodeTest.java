@@ -1,10 +1,5 @@
 package quire.cli;
 
-import quire.http.TenantReport.NodeUsage;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Objects;
-import java.util.Queue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,6 +9,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.http.ClusterReport;
 import quire.http.ClusterReport.Health;
 import quire.http.ClusterReport.NodeState;
+import quire.http.TenantReport.NodeUsage;
 import quire.model.NodeInfo.Duty;
 
 /** Commands against a stand-in for a node, whose account of the cluster changes once it has taken an order. */

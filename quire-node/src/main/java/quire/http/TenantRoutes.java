@@ -1,26 +1,26 @@
 package quire.http;
 
-import quire.model.Topic;
 import it.unimi.dsi.fastutil.HashCommon;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import quire.model.Route;
-import quire.model.Routing;
-import quire.model.ClusterState;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.kafka.quota.Usage;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.Login;
 import quire.model.Quota;
+import quire.model.Route;
+import quire.model.Routing;
 import quire.model.Tenant;
 import quire.model.TenantCommand;
+import quire.model.Topic;
 import quire.security.Verifier;
 
 /** The URLs about tenants. Passwords never come this way, only their verifiers. Calls block. */
@@ -51,7 +51,8 @@ record TenantRoutes(NodeView node, Orders orders) {
         // So that no total falls below what was once reported. A full disk is just when an operator asks, so it is no
         // refusal.
         boolean saved = node.saveUsage();
-        return Response.json(new TenantReport.NodeUsage(node.broker().nodeId(), sinceMillis, saved, usage, stoodStill ? placement : ""));
+        return Response.json(new TenantReport.NodeUsage(
+                node.broker().nodeId(), sinceMillis, saved, usage, stoodStill ? placement : ""));
     }
 
     private String placement(Request request) {
@@ -61,7 +62,8 @@ record TenantRoutes(NodeView node, Orders orders) {
     /** For all tenants it leaves new topics out, or it would never stand still in a large cluster. */
     static String placement(ClusterState cluster, @Nullable String tenant) {
         // First, so that the routing has all their journals.
-        List<Topic> topics = tenant == null ? List.of() : List.copyOf(cluster.catalog().topicsOf(tenant));
+        List<Topic> topics =
+                tenant == null ? List.of() : List.copyOf(cluster.catalog().topicsOf(tenant));
         Routing routing = cluster.routing();
         Stream<Route> routes = tenant == null
                 ? Stream.concat(
@@ -72,7 +74,8 @@ record TenantRoutes(NodeView node, Orders orders) {
                                 .mapToObj(index -> routing.routes().of(topic, index)));
         return Long.toHexString(routes.mapToLong(route -> {
                     long place = HashCommon.mix(HashCommon.mix(route.pieceId()) + route.journal());
-                    return HashCommon.mix(place + routing.topology().journal(route.journal()).leader());
+                    return HashCommon.mix(
+                            place + routing.topology().journal(route.journal()).leader());
                 })
                 .sum());
     }

@@ -49,7 +49,10 @@ final class UsageKeeper {
             found = files.read();
         } catch (IOException e) {
             if (!isFailing) {
-                LOG.warn("Could not read the tenants' usage, and saves none until it can. To begin from zero, delete {}: {}", UsageFiles.NAMES, e.getMessage());
+                LOG.warn(
+                        "Could not read the tenants' usage, and saves none until it can. To begin from zero, delete {}: {}",
+                        UsageFiles.NAMES,
+                        e.getMessage());
             }
             isFailing = true;
             return false;

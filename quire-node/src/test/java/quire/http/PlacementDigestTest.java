@@ -21,7 +21,8 @@ class PlacementDigestTest {
     @NullSource
     @ValueSource(strings = "shop")
     void itChangesWithAMoveOrANewLeaderButNotWithAnothersTopic(@Nullable String tenant) {
-        Topology topology = new Scene(3).journal(1, 2, 3).journal(2, 3, 1).survey().topology();
+        Topology topology =
+                new Scene(3).journal(1, 2, 3).journal(2, 3, 1).survey().topology();
         topology.nodes().values().forEach(node -> after(new Change.PutNode(node), tenant));
         topology.journals().forEach(row -> after(new Change.PutJournal(row), tenant));
         var orders = new Topic("shop.orders", 1, 7, 0, new int[] {0}, Map.of());

@@ -1,10 +1,10 @@
 package quire.controller.admin;
 
-import quire.model.AdminResult;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
+import quire.model.AdminResult;
 import quire.model.Catalog;
 import quire.model.Quota;
 import quire.model.Tenants;

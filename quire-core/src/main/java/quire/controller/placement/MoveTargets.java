@@ -1,11 +1,11 @@
 package quire.controller.placement;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -44,8 +44,13 @@ final class MoveTargets {
         second++;
         nodes.stream().filter(node -> !space.hasRoom(node.id())).forEach(node -> shortages.impose(node.id(), second));
         // One that is down has its grace, so that time doesn't count.
-        Set<Integer> down = nodes.stream().filter(node -> !node.isRunning()).map(NodeInfo::id).collect(Collectors.toSet());
-        progressByJournal.replaceAll((_, last) -> down.contains(last.newcomer()) ? new Progress(last.newcomer(), last.copiedBytes(), last.second() + 1) : last);
+        Set<Integer> down = nodes.stream()
+                .filter(node -> !node.isRunning())
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet());
+        progressByJournal.replaceAll((_, last) -> down.contains(last.newcomer())
+                ? new Progress(last.newcomer(), last.copiedBytes(), last.second() + 1)
+                : last);
         for (JournalRow row : journals) {
             if (row.isMoving()
                     && row.hasLeader()

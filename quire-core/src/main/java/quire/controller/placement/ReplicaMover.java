@@ -167,7 +167,8 @@ final class ReplicaMover {
                     if (leaving < MOVES_PER_NODE
                             && row.hasLeader()
                             && !row.isMoving()
-                            && moveToBest(row, source, placer.keepingApart(row, source, fit), pending, placer, arriving)) {
+                            && moveToBest(
+                                    row, source, placer.keepingApart(row, source, fit), pending, placer, arriving)) {
                         leaving++;
                     }
                 }

@@ -1,6 +1,5 @@
 package quire.controller.placement;
 
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import quire.model.JournalKind;
 import quire.model.JournalRow;

@@ -123,7 +123,9 @@ final class PoolModel {
                 if (node.isRunning()) {
                     detector.answered(node, false);
                     mover.report(node.id(), List.of());
-                    space.reportRoom(node.id(), stored(node.id()) < capacity && node.id() != cramped && !space.isFull(node.id()));
+                    space.reportRoom(
+                            node.id(),
+                            stored(node.id()) < capacity && node.id() != cramped && !space.isFull(node.id()));
                 }
             }
             copy();

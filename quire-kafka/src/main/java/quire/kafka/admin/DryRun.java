@@ -1,10 +1,10 @@
 package quire.kafka.admin;
 
-import quire.controller.admin.AdminCallers;
 import java.util.Collections;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import quire.controller.admin.AdminCallers;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Catalog;

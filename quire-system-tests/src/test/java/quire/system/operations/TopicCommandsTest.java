@@ -199,6 +199,40 @@ class TopicCommandsTest {
         }
     }
 
+    @Test
+    void butNotOneThatWaitsForAnotherToLetGoOfItsPartition() {
+        CLUSTER.createTopic("acme.held", 2);
+        try (var producer =
+                new KafkaProducer<>(CLUSTER.clientSettings(), new ByteArraySerializer(), new ByteArraySerializer())) {
+            for (int partition = 0; partition < 2; partition++) {
+                var _ = producer.send(new ProducerRecord<>("acme.held", partition, null, new byte[] {'x'}));
+            }
+        }
+        var settings = new HashMap<>(CLUSTER.clientSettings());
+        settings.putAll(Map.of(
+                "group.id",
+                "acme.slow",
+                "group.protocol",
+                "consumer",
+                "enable.auto.commit",
+                false,
+                "max.poll.interval.ms",
+                4000));
+        try (var first = new KafkaConsumer<>(settings, new StringDeserializer(), new StringDeserializer())) {
+            first.subscribe(List.of("acme.held"));
+            Await.until(
+                    "it has both partitions",
+                    Duration.ofSeconds(60),
+                    () -> first.poll(Duration.ofMillis(50)).isEmpty()
+                            && first.assignment().size() == 2);
+
+            Result second = CLUSTER.quire(
+                    "consume", "acme.held", "--group", "acme.slow", "-X", "group.protocol=consumer", "--until-end");
+
+            assertThat(second.checked()).startsWith("x\n");
+        }
+    }
+
     private static Result inShell(String command, String redirection) {
         var line = new ArrayList<>(List.of("bash", "-c", "set -o pipefail; \"$@\" " + redirection, "bash"));
         line.addAll(Distribution.command(List.of((command + " --bootstrap " + CLUSTER.bootstrap()).split(" "))));
