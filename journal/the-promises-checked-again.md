@@ -1,0 +1,69 @@
+# The promises, checked again
+
+After the last review's bugs had been fixed, someone who wrote none of the broker recorded clients while nodes failed, each node in its own process, and
+checked the records against [the list of promises](../docs/promises.md). **The only promise seen broken is P31**: by clients with default settings,
+which is [a known issue](default-clients-and-a-frozen-leader.md), and once on a starved machine. No run tried the README's other known issues, which still break the promises that they touch.
+
+## The runs
+Each had six cores. Fixes were still landing, so **no long run was of the final commit**.
+
+| run | commit | faults | acknowledged | result |
+|---|---|--:|--:|---|
+| An outside recorder, with Java and librdkafka: overlapping faults on six nodes, untimed | 57deb9d | 65 | 1,055,072 | all held |
+| The same: 23 kinds, one at a time | 02b67dd | 23 | 1,540,798 | default clients waited 14 to 49 s in a long pause and an isolation |
+| The same: TLS, logins and bad links | 02b67dd | 15 | 928,949 | default clients waited 14 to 15 s in an isolation |
+| The same: a split, and a cut of the controller's peer port | 02b67dd | 2 | 213,195 | all held |
+| `bin/faults --thorough --seed 90417 --faults 24`, which used to fail | 1c5b4bd | 24 | 935,798 | all held |
+| `bin/faults --thorough --librdkafka --seed 77031 --faults 12` | 02b67dd | 13 | 527,670 | all held |
+| **together** | | **142** | **5,201,482** | |
+| Four of the new kinds, beside the first run and on the same cores | 57deb9d | 5 | 410,677 | `WRITES_RESUME` broke, and nothing else |
+| Scripts that put direct questions to six plain nodes and three secure ones, under no load | 1c5b4bd | | | all held |
+
+The run that broke `WRITES_RESUME` did so before its first fault, and stalled for up to 47 s, with a CPU wait of 82 to 95%. The same kinds had each passed alone on earlier commits.
+A run at 0d70a3f, before the producers' fix, still found librdkafka's duplicates. The outside recorder's seeds were those that had shown the bugs, but for the fourth run's.
+
+## Each promise
+"Held" covers only what the last column says.
+
+| promise | verdict | evidence |
+|---|---|---|
+| P1 | held | Over 34,000 writes tried at a node that reached no peer; power cuts in mid-flush, with one disk lost |
+| P2 to P6 | held | Every acknowledgement is accounted for; 30 million messages read. Never two bad disks of one journal |
+| P7 to P9 | held | No duplicate, disorder, fatal error or stuck producer, in either client. `REFUSAL_HEARD_LATE` passes. No producer was evicted on purpose |
+| P10 | not checked | |
+| P11, P12 | held | No refused write was read, and every refusal was retriable |
+| P13 | held | Also with two nodes' clocks 30 days ahead. Retention was never changed |
+| P14 | held | Two deleted topics, one of them moved, left all files within 20 s. Not expired messages, or damaged files |
+| P15 to P23, P25 | held | Raw probes of every node throughout, and a topic that is recreated under load |
+| P24 | held | Listings of topics only |
+| P26 | held | Six nodes raced to create 510 names through three faults of the controller, and none succeeded twice. No huge requests |
+| P27 | held | 84 pipelines of a change and its reading |
+| P28, P29 | held | `RETURN_CUT_OFF`; with one node down, a second was killed on a yes, twice, and writes went on. Not with damage |
+| P30 | not checked | |
+| P31 | **broken** | By default settings, and on the starved machine. Otherwise 5.6 s at worst in the runs above, and 8.0 s in two other runs of `MINORITY_SPLIT` |
+| P32 | held | 17.5 s at worst |
+| P33 to P36 | held | Old, empty and damaged disks; whole after every fault; no node exited unasked; SIGTERM was in time |
+| P37 | held | With two of three controllers down, the 8 partitions that lay elsewhere took writes, and a new client started |
+| P38 | held for Java and librdkafka | kafkajs not checked |
+| P39 | not checked | |
+| P40 | held | Another node's disk, a foreign folder and a twin. Not another cluster's disk or format |
+| P41 | held | Growing, shrinking, maintenance and replacing a controller. A node that is gone for good only at 0d70a3f |
+| P42 to P49 | held | Over 9,000 moves. Not the quotas or sizes of P48 |
+| P50, P51 | held | The policy moved partitions out and home; `STRAGGLER` twice |
+| P52, P53 | held | Over 190,000 commits; 12 groups' offsets outlived the wrong clocks |
+| P54 | held | Over 4,000 listings by the Java client, none incomplete. Other clients not checked |
+| P55 | held | Both protocols; no second owner in `MINORITY_SPLIT` |
+| P56 | not checked | |
+| P57 | held | A recreated topic and a recreated tenant had no offsets |
+| P58 | held | One node's disk filled. Not all at once, or who is refused first |
+| P59, P60 | held | A stored batch's retry was confirmed over quota and while suspended. Only `stored-bytes` and `partitions` were exceeded |
+| P61 to P63 | held | Old copies of all controllers halted; after `accept-loss` all 156 messages remained, some in moved partitions, and no producer id came twice |
+| P64 | not checked | |
+| P65, P66 | held | Plain text on four ports; equal refusals for known and unknown logins; logins beside 800 strangers. No foreign certificates |
+| P67 | held | 14 requests at each node, about a neighbour's real and invented names, got equal answers. One version of each |
+| P68 | not checked | |
+| P69 to P71 | held | A tenant recreated with a node frozen; a suspension and a revocation closed connections at once; no password in any node's file. Not operators' revocation |
+| P72 | not checked | |
+| P73, P74 | held | 24 routes refused without a login, and with a foreign `Host`; changes were logged, and a hostile name forged no line |
+| P75 to P82, P84 | not checked | |
+| P83, P85 | held | Exit codes 2 and 3, `status` without a controller, and `journal verify` on a changed byte. Not the alerts |
