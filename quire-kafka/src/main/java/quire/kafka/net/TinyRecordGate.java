@@ -20,12 +20,16 @@ final class TinyRecordGate extends ChannelInboundHandlerAdapter {
 
     private static final int RECORDS_PER_CHARGE = 64;
     private static final int NANOS_PER_RECORD = 1500;
+    private static final int LAST_STEP_BYTES = 16 << 10;
 
     private final Connection connection;
     private final Queue<ByteBuf> held = new ArrayDeque<>(0);
     private final Runnable resume = this::resume;
     private @Nullable ChannelHandlerContext context;
     private int tinyRecords;
+
+    /** By how much all the records so far have been larger than tiny ones. It falls while they are tiny on average. */
+    private long surplusBytes;
 
     TinyRecordGate(Connection connection) {
         this.connection = connection;
@@ -38,6 +42,7 @@ final class TinyRecordGate extends ChannelInboundHandlerAdapter {
 
     void decrypted(int recordBytes) {
         tinyRecords += recordBytes < TINY_BYTES ? 1 : 0;
+        surplusBytes += recordBytes - TINY_BYTES;
     }
 
     @Override
@@ -63,10 +68,19 @@ final class TinyRecordGate extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** What is held is dropped, or hanging up would be a way past the line. */
+    /**
+     * What is held may be the last writes of a producer with acks=0, and can't wait for a channel that has gone. But
+     * hanging up mustn't be a way past the line, so it is passed on only while its records aren't tiny on average.
+     */
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        held.forEach(ByteBuf::release);
+        surplusBytes = (long) RECORDS_PER_CHARGE * TINY_BYTES;
+        for (ByteBuf bytes : held) {
+            while (bytes.isReadable() && surplusBytes >= 0) {
+                pass(context, bytes.readBytes(Math.min(bytes.readableBytes(), LAST_STEP_BYTES)));
+            }
+            bytes.release();
+        }
         held.clear();
         context.fireChannelInactive();
     }
