@@ -16,6 +16,7 @@ Each had six cores. Fixes were still landing, so **no long run was of the final 
 | `bin/faults --thorough --seed 90417 --faults 24`, which used to fail | 1c5b4bd | 24 | 935,798 | all held |
 | `bin/faults --thorough --librdkafka --seed 77031 --faults 12` | 02b67dd | 13 | 527,670 | all held |
 | **together** | | **142** | **5,201,482** | |
+| `bin/faults --librdkafka`, a short run with `REFUSAL_HEARD_LATE`, after further fixes | 14f3047 | 6 | 147,303 | all held |
 | Four of the new kinds, beside the first run and on the same cores | 57deb9d | 5 | 410,677 | `WRITES_RESUME` broke, and nothing else |
 | Scripts that put direct questions to six plain nodes and three secure ones, under no load | 1c5b4bd | | | all held |
 
