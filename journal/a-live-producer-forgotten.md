@@ -26,6 +26,8 @@ ids of the producers whose runs don't begin at zero, and the shortest of those r
 neither yes nor no. That costs a Java producer its delivery timeout; the simulator's producers give such a batch up after five of those answers.
 
 **Found in review** (all in `EvictedProducerTest`).
+- On a slow disk a search still held its producer up for over 10 s. Its reads waited with the consumers' backlog, which is slowed down whenever acknowledgements are slow.
+  A search's first 512 KiB now skip that pace, though tenants still take turns.
 - An evicted producer could skip a batch although the search had found its last one. It is now held to that, like one that is remembered.
 - A stretch was dropped after 15 minutes, so a later retry was stored twice. Stretches are now joined for a day, while two fit in 4,096 offsets. Beyond that, a producer
   that came back would wait for hours of log to be read, and refusing it would stop an honest client, so a retry that late can still be a duplicate.

@@ -75,6 +75,11 @@ public interface LedJournal {
      */
     CompletableFuture<List<CommittedBatch>> read(Topic topic, Route route, long offset, int maxBytes);
 
+    /** Like {@link #read}, for a write that waits for it. So it isn't held to the pace that spares producers. */
+    default CompletableFuture<List<CommittedBatch>> readForWrite(Topic topic, Route route, long offset, int maxBytes) {
+        return read(topic, route, offset, maxBytes);
+    }
+
     /** Whether the consumer that is at this offset would fall further behind its producer if it had to wait to read. */
     boolean isReadUrgent(long pieceId, long offset);
 

@@ -19,6 +19,10 @@ final class LogSearch {
     static final int LEG_BYTES = 64 << 20;
 
     private static final int READ_BYTES = 256 << 10;
+
+    /** Beyond this it is a backlog like a consumer's, and must spare other producers. */
+    private static final int UNPACED_BYTES = 2 * READ_BYTES;
+
     private static final int FIRST_STEP_BACK = 16;
     private static final int NEAR_OFFSETS = 128;
 
@@ -108,8 +112,10 @@ final class LogSearch {
             return;
         }
         long from = Math.max(start, unread.getFirst().from());
-        led.read(topic, route, from, READ_BYTES)
-                .whenCompleteAsync(
+        var read = bytesRead < UNPACED_BYTES
+                ? led.readForWrite(topic, route, from, READ_BYTES)
+                : led.read(topic, route, from, READ_BYTES);
+        read.whenCompleteAsync(
                         (batches, failure) -> {
                             if (failure != null) {
                                 leg.completeExceptionally(failure);

@@ -135,6 +135,11 @@ public final class LeaderView implements LedJournal {
     }
 
     @Override
+    public CompletableFuture<List<CommittedBatch>> readForWrite(Topic topic, Route route, long offset, int maxBytes) {
+        return reads.readUnpaced(topic.tenant(), route.pieceId(), offset, maxBytes);
+    }
+
+    @Override
     public boolean isReadUrgent(long pieceId, long offset) {
         return reads.isUrgent(pieceId, offset);
     }

@@ -76,6 +76,18 @@ public final class PartitionReads {
                         new OffsetRange(pieceId, offset, replica.state().nextOffset(pieceId)), maxBytes));
     }
 
+    CompletableFuture<List<CommittedBatch>> readUnpaced(String tenant, long pieceId, long offset, int maxBytes) {
+        if (earlierPieceAt(pieceId, offset) instanceof SealedPiece row) {
+            var read = history.read(tenant, pieceId, row, offset, maxBytes, true);
+            return unlessDropped(pieceId, () -> unlessTrimmed(read, pieceId, offset, () -> completedFuture(List.of())));
+        }
+        return backlogReads.submitOnCredit(
+                tenant,
+                READ_COST + maxBytes,
+                () -> replica.read(
+                        new OffsetRange(pieceId, offset, replica.state().nextOffset(pieceId)), maxBytes));
+    }
+
     boolean isUrgent(long pieceId, long offset) {
         return backlogReads.hasEarned(consumerAt(pieceId, offset));
     }

@@ -1,8 +1,10 @@
 package quire.simulator.scenarios;
 
 import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -149,6 +151,20 @@ class EvictedProducerTest {
         orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
         pushOut(100);
         cluster.await(orders.trimVia(orders.leader(), first + 1));
+    }
+
+    @Test
+    void aShortSearchDoesNotWaitBehindConsumersOfTheBacklog() {
+        write(0, 1);
+        pushOut();
+        orders.leader().slowDisk(ofMillis(100));
+        var led = requireNonNull(orders.leader().broker().led(orders.journal()));
+        var backlog = IntStream.range(0, 200)
+                .mapToObj(_ -> led.read(orders.topic(), orders.route(), 0, 1))
+                .toList();
+
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
+        assertThat(backlog.getLast()).isNotDone();
     }
 
     @Test
