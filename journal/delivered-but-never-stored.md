@@ -26,5 +26,9 @@ each retry would never get through. A connection keeps up to 1,024 refusals, out
 every refusal and its retry on a healthy journal. A connection is now spared such closes for 3 to 4 s after its first idempotent append
 (`ProduceTest.aJournalThatHasStoodDown…`).
 
+The refusal also made kafkajs lose messages, with no fault at all. When one partition of a request is refused, it takes back the sequences of all, and a concurrent
+`send` reuses those that were stored: 4 of 27 messages were acknowledged as repeats, and 4 stored twice. So a request that looks like its own (version 7, several
+partitions, no software name) is spared that refusal (`ProduceTest.onlyARequestOfKafkajs…`). The price is that such a client, if forgotten, can overtake its own batch at a failover.
+
 **What is left.** The rule trusts a client to send its oldest batch first. One that sends a later batch twice in a row, on one connection, to a partition that has
 nothing left to compare it with, looks exactly like one whose earlier batches were all answered.

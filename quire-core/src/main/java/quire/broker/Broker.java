@@ -59,13 +59,16 @@ public interface Broker {
     /**
      * Like {@link #append}, for a client's batch.
      *
-     * @param wentBackInEpoch as the {@link Resends} of its connection has it
+     * @param wentBackInEpoch as the {@link Resends} of its connection has it, or {@link #CANNOT_GO_BACK}
      */
     default void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
         append(topic, partition, batch, ANY_OFFSET, done);
     }
 
     int NO_EPOCH = -1;
+
+    /** For a client that a refusal would harm. If it may have been forgotten, its batch is taken for its oldest. */
+    int CANNOT_GO_BACK = -2;
 
     /** Gives one result for each command, once {@link #cluster} shows their effect. Never fails. */
     CompletableFuture<List<AdminResult>> administer(List<AdminCommand> commands, long timeoutMillis);

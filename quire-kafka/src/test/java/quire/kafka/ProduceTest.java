@@ -27,6 +27,7 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -207,6 +208,26 @@ class ProduceTest {
         assertThat(write(client, ORDERS, 1, idempotent(1))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
 
         assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void onlyARequestOfKafkajsForSeveralPartitionsIsSparedTheFirstRefusal() {
+        client.send(produce(ORDERS, 0, idempotent(1)), 7);
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+        client.send(toBothPartitions(2), 8);
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+        client.send(toBothPartitions(3), 7);
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);
+    }
+
+    private ProduceRequestData toBothPartitions(int sequence) {
+        var request = produce(ORDERS, 0, idempotent(sequence));
+        var data = request.topicData().iterator().next();
+        data.setPartitionData(List.of(
+                data.partitionData().getFirst(),
+                new ProduceRequestData.PartitionProduceData().setIndex(1).setRecords(idempotent(sequence))));
+        return request;
     }
 
     @Test

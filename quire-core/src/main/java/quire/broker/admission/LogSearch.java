@@ -116,17 +116,17 @@ final class LogSearch {
                 ? led.readForWrite(topic, route, from, READ_BYTES)
                 : led.read(topic, route, from, READ_BYTES);
         read.whenCompleteAsync(
-                        (batches, failure) -> {
-                            if (failure != null) {
-                                leg.completeExceptionally(failure);
-                            } else if (batches.isEmpty() && from >= led.startOffset(route.pieceId())) {
-                                leg.completeExceptionally(new IllegalStateException("can't read offset " + from));
-                            } else {
-                                batches.forEach(this::examine);
-                                readOn(led, engine, byteLimit, leg);
-                            }
-                        },
-                        engine);
+                (batches, failure) -> {
+                    if (failure != null) {
+                        leg.completeExceptionally(failure);
+                    } else if (batches.isEmpty() && from >= led.startOffset(route.pieceId())) {
+                        leg.completeExceptionally(new IllegalStateException("can't read offset " + from));
+                    } else {
+                        batches.forEach(this::examine);
+                        readOn(led, engine, byteLimit, leg);
+                    }
+                },
+                engine);
     }
 
     private void examine(CommittedBatch batch) {

@@ -93,7 +93,8 @@ public final class WritePath {
         }
         // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
         // appended.
-        var sender = new Sequencer.Sender(outOfSequence.hasGoneBack(write), outOfSequence.recalled(write));
+        boolean isOldest = outOfSequence.hasGoneBack(write) || write.wentBackInEpoch() == Broker.CANNOT_GO_BACK;
+        var sender = new Sequencer.Sender(isOldest, outOfSequence.recalled(write));
         switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId(), sender)) {
             case Sequencer.Repeat(long baseOffset) -> inFlight.await(write, baseOffset);
             case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat);

@@ -112,6 +112,10 @@ public final class Exchange {
                 connection.software);
     }
 
+    public boolean hasNamedItsSoftware() {
+        return !connection.software.isEmpty();
+    }
+
     void noteSoftware(String name) {
         connection.software = name;
     }

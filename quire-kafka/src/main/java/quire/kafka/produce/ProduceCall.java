@@ -10,6 +10,7 @@ import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
 import quire.broker.Resends;
 import quire.kafka.InternalTopics;
 import quire.kafka.batch.BatchValidator;
@@ -34,6 +35,8 @@ final class ProduceCall {
 
     /** Takes a few milliseconds to check if every record is tiny. */
     private static final int SENT_ON_LOOP_BYTES = 2 << 20;
+
+    private static final int KAFKAJS_VERSION = 7;
 
     private final Exchange exchange;
     private final Directory directory;
@@ -185,8 +188,19 @@ final class ProduceCall {
             write.batch = null;
             write.topic = topic;
             unfinished.incrementAndGet();
-            directory.broker().produce(topic, write.partition.index(), batch, write.wentBackInEpoch(), write);
+            directory.broker().produce(topic, write.partition.index(), batch, wentBackInEpoch(write), write);
         }
+    }
+
+    /**
+     * If one partition of a request is refused, kafkajs takes back the sequences of all. A concurrent send then reuses those that were
+     * stored, and passes for a repeat. It doesn't name itself, so it is told by its version.
+     */
+    private int wentBackInEpoch(Write write) {
+        boolean mayReuseSequences =
+                writes.size() > 1 && exchange.version() == KAFKAJS_VERSION && !exchange.hasNamedItsSoftware();
+        int epoch = write.wentBackInEpoch();
+        return epoch == Broker.NO_EPOCH && mayReuseSequences ? Broker.CANNOT_GO_BACK : epoch;
     }
 
     /**
