@@ -14,5 +14,8 @@ no room even so, it deletes every checkpoint file but the one that it read.
 
 **Cost.** That much more reserve: 60 MB for 150,000 partitions on one node. While whole checkpoints are put off, a restart reads more.
 
-**What is left.** A damaged pair still waits for space if that part of the reserve isn't there, as when the disk filled before it was made.
-That is a known issue, with a test in the same class. Going on with the one sound file would end it; we haven't tried that.
+If a damaged pair can't be replaced for want of room, its one sound file goes on alone, until the space that it frees allows a new pair. Meanwhile
+the checkpoint has no second copy.
+
+**What is left.** With no sound file, or after a loss at the start, only a whole checkpoint will do. That waits for space if the disk filled before the
+reserve had grown. It is a known issue, with a test in the same class.

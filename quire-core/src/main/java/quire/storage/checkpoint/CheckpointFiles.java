@@ -3,6 +3,7 @@ package quire.storage.checkpoint;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -165,9 +166,13 @@ public final class CheckpointFiles {
         return (int) crc.getValue();
     }
 
-    /** Appends to the pair that an earlier run left. */
+    /** Appends to the pair that an earlier run left, or replaces the one sound file that it left. */
     void goOnFrom(Newest found) {
         names = found.names;
+        if (names.isEmpty()) {
+            startOver(found);
+            names = List.of(found.source);
+        }
         wholeBytes = found.wholeBytes;
         length = found.length;
         count = found.count;
@@ -187,6 +192,33 @@ public final class CheckpointFiles {
                 .filter(name -> isCheckpoint(name) && !name.equals(needed))
                 .toList());
         disk.syncDirectory();
+    }
+
+    /** With no room to replace a damaged pair, one sound file has to do until its checkpoints have freed some. */
+    boolean goOnWithOneFile() throws IOException {
+        for (String name : names) {
+            if (isSound(name)) {
+                deleteAllBut(name);
+                // What followed a bad frame must not come to follow a new one.
+                disk.truncate(name, length);
+                disk.sync(name);
+                names = List.of(name);
+                source = null;
+                damaged = false;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSound(String name) throws IOException {
+        try {
+            ByteBuffer frames = disk.read(name, 0, Math.toIntExact(length));
+            while (nextFrame(frames) != null) {}
+            return frames.position() == length;
+        } catch (NoSuchFileException gone) {
+            return false;
+        }
     }
 
     List<String> names() {
@@ -231,7 +263,7 @@ public final class CheckpointFiles {
 
     /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
     boolean wantsWhole() throws IOException {
-        boolean isDue = count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+        boolean isDue = names.size() < 2 || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
         // The state may have shrunk since it didn't fit.
         return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes));
     }

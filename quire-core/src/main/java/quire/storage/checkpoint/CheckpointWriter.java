@@ -100,7 +100,9 @@ public final class CheckpointWriter {
             return;
         }
         pair.goOnFrom(sound);
-        nextSequence = sound.checkpoint().sequence() + 1;
+        nextSequence = pair.isDamaged()
+                ? CheckpointFiles.unusedSequence(recovery.listing())
+                : sound.checkpoint().sequence() + 1;
         noteSegments(sound.checkpoint().files());
         for (ReplicaContents replica : recovery.continuingCheckpoint()) {
             seen.put(replica.key(), new Seen(replica.state(), -1));
@@ -218,7 +220,7 @@ public final class CheckpointWriter {
         }
         // No file is deleted without a checkpoint, so a whole one that doesn't fit must not hold up the rest.
         if (!draft.inventory.whole || !pair.writeWhole(draft.checkpoint.with(draft.whole))) {
-            if (draft.inventory.whole && pair.isDamaged()) {
+            if (draft.inventory.whole && pair.isDamaged() && !pair.goOnWithOneFile()) {
                 throw new DiskFullException("there is no room for a whole checkpoint");
             }
             pair.append(draft.checkpoint);

@@ -283,9 +283,9 @@ public final class DiskRecovery {
         return newest;
     }
 
-    /** The pair of checkpoint files, if both are sound and nothing was lost, so that the next need say only what changed. */
+    /** The checkpoint that was read, if nothing was lost, so that the next need say only what changed. */
     CheckpointFiles.@Nullable Newest soundCheckpoints() {
-        return newest != null && !newest.names().isEmpty() && losses.isEmpty() ? newest : null;
+        return losses.isEmpty() ? newest : null;
     }
 
     /**
@@ -320,6 +320,7 @@ public final class DiskRecovery {
         Set<String> used = new HashSet<>();
         if (soundCheckpoints() instanceof CheckpointFiles.Newest sound) {
             used.addAll(sound.names());
+            used.add(sound.source());
         }
         for (DataFile file : files.all()) {
             used.add(file.name());

@@ -99,9 +99,38 @@ class LargeStateOnAFullDiskTest {
         expireEverythingAndExpectRoom();
     }
 
+    @ParameterizedTest(name = "found by a start: {0}")
+    @ValueSource(booleans = {true, false})
+    void aDamagedCheckpointFileOnADiskThatFilledBeforeTheReserveHadGrownDoesNotKeepItFull(boolean atStart) throws IOException {
+        SimulatedDisk disk = diskThatFilledEarly();
+        if (!atStart) {
+            workload.reopen(disk, true);
+        }
+        disk.flipBit(workload.files("a.checkpoint").getLast(), 20);
+        if (atStart) {
+            workload.reopen(disk, true);
+        }
+        trickle(3);
+        assertThat(workload.files(".checkpoint")).hasSize(1);
+        workload.crashAndCheck();
+
+        expireEverythingAndExpectRoom();
+        trickle(1);
+        assertThat(workload.files(".checkpoint")).hasSize(2);
+    }
+
     @Test
-    @ExpectedToFail("a damaged pair can only be replaced by a new one, for which there is no room")
-    void aDamagedCheckpointFileOnADiskThatFilledBeforeTheReserveHadGrownDoesNotKeepItFull() throws IOException {
+    @ExpectedToFail("with no sound file to append to, only a whole checkpoint will do, and there is no room for one")
+    void twoDamagedCheckpointFilesOnADiskThatFilledBeforeTheReserveHadGrownDoNotKeepItFull() throws IOException {
+        SimulatedDisk disk = diskThatFilledEarly();
+        workload.reopen(disk, true);
+        disk.flipBit(workload.files("a.checkpoint").getLast(), 20);
+        disk.flipBit(workload.files("b.checkpoint").getLast(), 30);
+
+        expireEverythingAndExpectRoom();
+    }
+
+    private SimulatedDisk diskThatFilledEarly() throws IOException {
         open(3000);
         fill(4000);
         workload.settle();
@@ -109,13 +138,8 @@ class LargeStateOnAFullDiskTest {
         for (int piece = ReservedSpaceDisk.MIN_PIECES; disk.list().containsKey("reserve-" + piece); piece++) {
             disk.delete("reserve-" + piece);
         }
-        String twin = workload.files("b.checkpoint").getLast();
-        disk.truncate(twin, disk.list().getOrDefault(twin, 0L) - 1);
         disk.setCapacity(disk.usedBytes());
-
-        workload.reopen(disk, true);
-
-        expireEverythingAndExpectRoom();
+        return disk;
     }
 
     private void open(int partitions) {
