@@ -14,6 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quire.model.AdminCommand;
+import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.storage.StoreConfig;
 import quire.storage.StoreStats;
@@ -202,7 +203,13 @@ final class Schedule {
 
     private void fallSilent() {
         world.note(() -> "PHASE rest");
-        long deadline = world.now() + 60 * World.SECOND;
+        long[] deadline = {world.now() + 60 * World.SECOND};
+        // A partition goes home a minute or more after it has cooled, so that alone may come later.
+        cluster.moveWatch.listen(move -> {
+            if (isOfKind(move.from(), JournalKind.HOT) && isOfKind(move.to(), JournalKind.QUIET)) {
+                deadline[0] = Math.max(deadline[0], world.now() + 3 * World.SECOND);
+            }
+        });
         awaitSilence("flushes, replicates or changes its metadata", this::traffic, Duration.ZERO);
         long[] lastTraffic = {traffic()};
         // A store goes on to sort its old segments, once, and at a set pace.
@@ -210,7 +217,7 @@ final class Schedule {
         awaitSilence(
                 "writes to its disks",
                 () -> {
-                    if (traffic() != lastTraffic[0] && world.now() > deadline) {
+                    if (traffic() != lastTraffic[0] && world.now() > deadline[0]) {
                         throw world.violation("an idle cluster flushed, replicated or changed its metadata again");
                     }
                     lastTraffic[0] = traffic();
@@ -220,6 +227,10 @@ final class Schedule {
                                     .sum();
                 },
                 ofSeconds(mostBytes / SORTED_BYTES_PER_SECOND));
+    }
+
+    private boolean isOfKind(int journal, JournalKind kind) {
+        return cluster.topology().journals().stream().anyMatch(row -> row.id() == journal && row.kind() == kind);
     }
 
     private void awaitSilence(String what, LongSupplier activity, Duration extraTime) {

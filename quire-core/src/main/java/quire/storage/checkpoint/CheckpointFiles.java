@@ -263,7 +263,8 @@ public final class CheckpointFiles {
 
     /** Whether the next checkpoint should start a new pair. A restart has to read all that the old one holds. */
     boolean wantsWhole() throws IOException {
-        boolean isDue = names.size() < 2 || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
+        boolean isDue =
+                names.size() < 2 || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
         // The state may have shrunk since it didn't fit.
         return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes));
     }

@@ -101,7 +101,8 @@ class LargeStateOnAFullDiskTest {
 
     @ParameterizedTest(name = "found by a start: {0}")
     @ValueSource(booleans = {true, false})
-    void aDamagedCheckpointFileOnADiskThatFilledBeforeTheReserveHadGrownDoesNotKeepItFull(boolean atStart) throws IOException {
+    void aDamagedCheckpointFileOnADiskThatFilledBeforeTheReserveHadGrownDoesNotKeepItFull(boolean atStart)
+            throws IOException {
         SimulatedDisk disk = diskThatFilledEarly();
         if (!atStart) {
             workload.reopen(disk, true);
