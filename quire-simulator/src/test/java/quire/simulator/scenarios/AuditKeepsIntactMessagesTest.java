@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.AdminCommand;
 import quire.model.PieceIds;
 import quire.simulator.SimulatedNode;
@@ -109,6 +111,31 @@ class AuditKeepsIntactMessagesTest extends LossStory {
         cluster.runUntil(() -> orders.earlierPieces().isEmpty(), ofSeconds(60));
 
         assertThat(intact)
+                .allSatisfy(text -> assertThat(givenUpFilesHolding(text)).isNotEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void allThatLiesBeforeDamageInTheOnlyCopyOfALaterPieceIsSetAside(boolean isSealed) {
+        write("intact at home");
+        orders.moveTo(b);
+        List<String> written = orders.fill(100);
+        if (isSealed) {
+            orders.moveTo(c);
+        }
+        SimulatedNode survivor = cluster.node(row(b).leader());
+        nodesOf(b).stream().filter(node -> node != survivor).forEach(SimulatedNode::wipeDisk);
+        survivor.damageDisk(DiskTroubleTest::flipOldBatch);
+        cluster.heal();
+        cluster.runFor(ofSeconds(20));
+
+        cluster.administer(new AdminCommand.AcceptLoss(b));
+        settle();
+        cluster.runUntil(() -> orders.earlierPieces().stream().noneMatch(piece -> piece.journal() == a), ofSeconds(30));
+
+        assertThat(startOffset()).isBetween(3L, 31L);
+        assertThat(givenUpFilesHolding("intact at home")).isNotEmpty();
+        assertThat(written.subList(0, (int) startOffset() - 2))
                 .allSatisfy(text -> assertThat(givenUpFilesHolding(text)).isNotEmpty());
     }
 

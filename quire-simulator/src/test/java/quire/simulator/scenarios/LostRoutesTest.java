@@ -175,6 +175,8 @@ class LostRoutesTest extends LossStory {
         letTheOthersObjectAndAcceptTheLoss();
 
         assertThat(orders.consumeAll()).containsExactly("1");
+        assertThat(nodesOf(a).stream().flatMap(node -> node.filesHolding("another 0").stream()))
+                .anyMatch(file -> file.startsWith("given-up-"));
     }
 
     /** Their machines go back as a whole while all who knew better are down, so nobody can object. */
