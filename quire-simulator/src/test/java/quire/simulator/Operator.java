@@ -20,6 +20,15 @@ final class Operator {
     private static final int MAX_PARTITIONS = 14;
     private static final int LARGE_CALL_COMMANDS = 1500;
 
+    /**
+     * More keys make a call take more commits, and commits provoke more calls. Past this many calls, those that begin in a
+     * crowd share a key, which ends that spiral. Nothing is known of the order among them, so their last words aren't checked.
+     */
+    private static final int CALLS_BEFORE_SHARING = 100;
+
+    private static final int CROWD = 4;
+    private static final String SHARED_KEY = "crowd";
+
     /** How long a journal is seen without a leader, with every node that can be running, before loss is accepted. */
     private static final long PATIENCE = 8 * World.SECOND;
 
@@ -28,6 +37,7 @@ final class Operator {
     private final Set<String> spentKeys = new HashSet<>();
     private int topics;
     private int calls;
+    private int keysMade;
     private boolean expectsLoss;
 
     Operator(SimulatedCluster cluster) {
@@ -77,7 +87,8 @@ final class Operator {
     void alterAgainAndAgain() {
         SimulatedNode node = world.oneOf(cluster.nodes());
         Topic topic = world.oneOf(cluster.partitions()).topic();
-        String key = "call" + calls++;
+        boolean shares = calls++ >= CALLS_BEFORE_SHARING && keysMade - spentKeys.size() >= CROWD;
+        String key = shares ? SHARED_KEY : "call" + keysMade++;
         // Every command rewrites all of a topic's settings, so they mustn't pile up.
         List<String> spent = topic.settings().keySet().stream()
                 .filter(spentKeys::contains)
@@ -89,12 +100,17 @@ final class Operator {
                 .toList();
         if (node.isRunning()) {
             node.broker().administer(commands, 5000).thenAccept(results -> {
+                if (shares) {
+                    return;
+                }
                 if (results.stream().allMatch(AdminResult::isOk)) {
                     world.after(World.SECOND, () -> checkSetting(topic.number(), key));
                 } else {
                     spentKeys.add(key);
                 }
             });
+        } else if (!shares) {
+            spentKeys.add(key);
         }
     }
 
