@@ -17,3 +17,4 @@ deposed leader stops serving (`DeposedLeaderWatch`). Producers that had stalled 
 
 **Cost.** While the controllers have no quorum, an idle journal exchanges four messages a second. One that has lost an in-sync member then refuses
 reads too, where it used to serve those of a consumer that retried, and its clients' connections to its leader are closed at each refusal.
+librdkafka backs off after each close: with two of three controllers dead, one that used all partitions paused up to 7.5 s on the healthy ones (2 s before). Java's paused 1 s.

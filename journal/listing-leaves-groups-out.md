@@ -13,7 +13,12 @@ whose node is down must go to another, and no node knows which nodes a client is
 lasting repeats. They get the shards that the node leads, is to get back, or has served in the last minute. A listing that takes longer can still miss
 one, and so can one during which a stand-in restarts, or a node that the client doesn't know is elected. That is a known issue.
 
+**Repeats.** After one restart, both librdkafka and kafkajs listed 40 groups as 53. A node can't know whether the new coordinator's answer had a shard that
+has left it, so it now refuses librdkafka for that minute if the caller has groups there. An operator's are then refused for most of a rolling restart. A group that moves between two
+answers can still show twice. Refusing every client in this way was tried, and would cover kafkajs, which doesn't name itself. But the differential test
+then waits out that minute after each restart, and its one run, on starved cores, hardly agreed with Kafka, for reasons that weren't traced.
+
 **Tests.** `GroupListingTest` and `FrontEndCallTest`.
 
 **Cost.** With N nodes, a Java client's listing is N times the work and the bytes, and is refused while any node can't reach a coordinator. Other
-clients can see a group twice for a minute after it has moved. A listing no longer waits 200 ms, nor for a woken node's journals to return.
+clients are refused, or can see a group twice, for a minute after it has moved. A listing no longer waits 200 ms, nor for a woken node's journals to return.

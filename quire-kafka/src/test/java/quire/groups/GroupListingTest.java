@@ -175,6 +175,35 @@ class GroupListingTest {
     }
 
     @Test
+    void librdkafkaIsRefusedRatherThanGivenAGroupThatItsNewCoordinatorMayListToo() {
+        groups.clientSoftware = "librdkafka";
+        giveShardToOtherNode();
+        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+
+        groups.skipped = CompleteListing.CLIENT_TIMEOUT;
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void butNotIfItHasNoGroupInThatShard() {
+        groups.clientSoftware = "librdkafka";
+        String local = groupOfAnotherJournal();
+        groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(local), 9);
+        groups.loseLeadership();
+        broker.otherFrontEnd = other.broker.ownFrontEnd;
+
+        assertThat(listed()).containsExactly(local);
+    }
+
+    @Test
+    @ExpectedToFail
+    void aGroupThatHasJustMovedIsListedOnceForAnyClient() {
+        giveShardToOtherNode();
+
+        assertThat(tryList().join().groups()).as("its new coordinator lists it").isEmpty();
+    }
+
+    @Test
     void noNodeListsWhileItsConnectionsToACoordinatorAreBroken() {
         giveShardToOtherNode();
         listed();

@@ -85,7 +85,8 @@ final class GroupsFixture implements AutoCloseable {
     /** As a new process, which leads whatever the metadata gives to this node. */
     void restart() {
         groups.close();
-        groups = Groups.start(broker, Groups.EXPIRY_CHECK_INTERVAL, Groups.MEMORY_BYTES);
+        groups = Groups.start(
+                broker, Groups.EXPIRY_CHECK_INTERVAL, Groups.MEMORY_BYTES, () -> System.nanoTime() + skipped.toNanos());
     }
 
     GroupStats stats() {

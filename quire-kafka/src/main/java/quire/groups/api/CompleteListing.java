@@ -29,7 +29,8 @@ import quire.model.Topology;
  *
  * <p>The Java client merges the answers by name, so it gets every shard from every node, fetched from whoever
  * coordinates it. Each answer is then complete or refused by itself. Other clients would show every group once for each
- * node, so they get the shards that this node has, or may have had when their listing began.
+ * node, so they get the shards that this node has. Of one that it may have had when their listing began, it can't tell
+ * whether another node has answered. So librdkafka is refused if it has groups there, and the rest get them.
  */
 public final class CompleteListing implements Broker.Listener {
     /** How long Kafka's clients go on with one call, unless told otherwise. */
@@ -48,7 +49,9 @@ public final class CompleteListing implements Broker.Listener {
     private final ShardListings listings;
     private final LongSupplier nanoClock;
 
-    /** When this node last began or ceased to serve each journal that it has served. */
+    private final long startNanos;
+
+    /** When this node last began or ceased to serve each journal, since there have been groups. */
     private final Map<Integer, Long> changeNanosByJournal = new ConcurrentHashMap<>();
 
     private CompleteListing(Broker broker, ShardListings listings, LongSupplier nanoClock) {
@@ -56,6 +59,7 @@ public final class CompleteListing implements Broker.Listener {
         this.directory = new Directory(broker);
         this.listings = listings;
         this.nanoClock = nanoClock;
+        this.startNanos = nanoClock.getAsLong();
     }
 
     public static CompleteListing watch(Broker broker, ShardListings listings, LongSupplier nanoClock) {
@@ -66,7 +70,9 @@ public final class CompleteListing implements Broker.Listener {
 
     @Override
     public void leadershipChanged(int journal) {
-        changeNanosByJournal.put(journal, nanoClock.getAsLong());
+        if (directory.catalog().topic(InternalTopics.GROUPS) != null) {
+            changeNanosByJournal.put(journal, nanoClock.getAsLong());
+        }
     }
 
     CompletableFuture<List<ListedGroup>> list(RequestContext context, ListGroupsRequestData request) {
@@ -99,7 +105,7 @@ public final class CompleteListing implements Broker.Listener {
             if (!hasCoordinator(row, topology)) {
                 return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
             }
-            if (wantsAll || isInOwnShare(row, topology)) {
+            if (wantsAll || row.leader() == broker.nodeId() || wasLatelyHere(row, topology)) {
                 shardsByNode
                         .computeIfAbsent(row.leader(), _ -> new ArrayList<>())
                         .add(shard);
@@ -107,9 +113,19 @@ public final class CompleteListing implements Broker.Listener {
         }
         return Futures.all(shardsByNode.entrySet().stream()
                         .map(each -> listings.list(
-                                each.getKey(), each.getValue(), context.caller(), request, context.executor()))
+                                        each.getKey(), each.getValue(), context.caller(), request, context.executor())
+                                .thenCompose(groups -> !isLibrdkafka(context.clientSoftware())
+                                                || each.getKey() == broker.nodeId()
+                                                || groups.isEmpty()
+                                        ? CompletableFuture.completedFuture(groups)
+                                        : Futures.<List<ListedGroup>>refuse(Errors.COORDINATOR_NOT_AVAILABLE)))
                         .toList())
                 .thenApplyAsync(parts -> parts.stream().flatMap(List::stream).toList(), context.executor());
+    }
+
+    /** Its wrappers give it their own names. */
+    private static boolean isLibrdkafka(String software) {
+        return software.contains("rdkafka") || software.startsWith("confluent-kafka");
     }
 
     /** The shards of a node that has died, or is stopping, are about to move. Only it knows that it still has them. */
@@ -120,12 +136,14 @@ public final class CompleteListing implements Broker.Listener {
     }
 
     /** The others may have answered while a shard was still here. After a restart, that is one that this node will get back. */
-    private boolean isInOwnShare(JournalRow row, Topology topology) {
+    private boolean wasLatelyHere(JournalRow row, Topology topology) {
         int self = broker.nodeId();
-        return row.leader() == self
-                || broker.led(row.id()) != null
-                || (row.preferredLeader() == self && topology.takesWork(self))
-                || (changeNanosByJournal.get(row.id()) instanceof Long changeNanos
-                        && nanoClock.getAsLong() - changeNanos < CLIENT_TIMEOUT.toNanos());
+        return broker.led(row.id()) != null
+                || (row.preferredLeader() == self && topology.takesWork(self) && isRecent(startNanos))
+                || (changeNanosByJournal.get(row.id()) instanceof Long changeNanos && isRecent(changeNanos));
+    }
+
+    private boolean isRecent(long nanos) {
+        return nanoClock.getAsLong() - nanos < CLIENT_TIMEOUT.toNanos();
     }
 }
