@@ -29,6 +29,10 @@ every refusal and its retry on a healthy journal. A connection is now spared suc
 The refusal also made kafkajs lose messages, with no fault at all. When one partition of a request is refused, it takes back the sequences of all, and a concurrent
 `send` reuses those that were stored: 4 of 27 messages were acknowledged as repeats, and 4 stored twice. So a request that looks like its own (version 7, several
 partitions, no software name) is spared that refusal (`ProduceTest.onlyARequestOfKafkajs…`). The price is that such a client, if forgotten, can overtake its own batch at a failover.
+Java's clients of 2.1 to 2.3 fitted that description too, and keep five batches in flight. So the batch must also have kafkajs's 0 as its leader epoch, where Java puts -1
+(`ProduceTest.anOldJavaProducer…`). librdkafka names itself, and sends one partition in a request. Other libraries that don't name themselves weren't tried.
 
 **What is left.** The rule trusts a client to send its oldest batch first. One that sends a later batch twice in a row, on one connection, to a partition that has
 nothing left to compare it with, looks exactly like one whose earlier batches were all answered.
+What kafkajs does after a real fault is a known issue, with two tests in `ForgottenProducerTest`. Comparing a repeat's contents with its original's would catch a reused
+sequence, but would need a digest of each remembered batch, and wasn't built.

@@ -18,6 +18,9 @@ has left it, so it now refuses librdkafka for that minute if the caller has grou
 answers can still show twice. Refusing every client in this way was tried, and would cover kafkajs, which doesn't name itself. But the differential test
 then waits out that minute after each restart, and its one run, on starved cores, hardly agreed with Kafka, for reasons that weren't traced.
 
+librdkafka's older call, `rd_kafka_list_groups`, keeps only the outcome of the last answer. A node refuses after 2.5 s, so if a paused one answers later still, that call
+overlooks the refusal and leaves groups out. We read this in an old version of its source, and didn't try it.
+
 **Tests.** `GroupListingTest` and `FrontEndCallTest`.
 
 **Cost.** With N nodes, a Java client's listing is N times the work and the bytes, and is refused while any node can't reach a coordinator. Other

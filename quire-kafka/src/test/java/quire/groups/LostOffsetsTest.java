@@ -54,6 +54,21 @@ class LostOffsetsTest {
     }
 
     @Test
+    void withoutALossInItsJournalACommitIsNeitherLoweredNorKeptWaiting() {
+        commit(5, epoch);
+        node.broker.setLeader(journal, InMemoryBroker.NODE);
+        write(node, 10);
+        assertThat(resumesAt()).isEqualTo(5);
+
+        node.broker.setLeader(journal, JournalRow.NOBODY);
+        assertThat(resumesAt()).isEqualTo(5);
+
+        JournalRow another = node.broker.cluster().topology().journal(node.journal());
+        node.broker.change(new Change.PutJournal(another.withLossAccepted()));
+        assertThat(resumesAt()).isEqualTo(5);
+    }
+
+    @Test
     void javasClientIsLeftToFindOutSoThatItCanTellItsApplication() {
         commit(5, epoch);
         goOnFromTwoMessages(node);

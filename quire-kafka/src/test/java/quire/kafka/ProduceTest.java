@@ -13,6 +13,8 @@ import static quire.kafka.Requests.send;
 import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
+import java.io.UncheckedIOException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -211,22 +213,63 @@ class ProduceTest {
     }
 
     @Test
+    void butItDoesOnceThatRetryHasHadItsTime() {
+        node.broker.setStanding(ServingState.ADRIFT);
+        node.broker.depose(topic.birthJournal(1));
+
+        await("the connection is closed, though it goes on writing to the other journal", () -> {
+            try {
+                write(client, ORDERS, 0, idempotent(0));
+                write(client, ORDERS, 1, idempotent(0));
+                return false;
+            } catch (UncheckedIOException e) {
+                return !(e.getCause() instanceof SocketTimeoutException);
+            }
+        });
+    }
+
+    @Test
     void onlyARequestOfKafkajsForSeveralPartitionsIsSparedTheFirstRefusal() {
-        client.send(produce(ORDERS, 0, idempotent(1)), 7);
+        client.send(produce(ORDERS, 0, ofKafkajs(1)), 7);
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
-        client.send(toBothPartitions(2), 8);
+        client.send(toBothPartitions(ofKafkajs(2)), 8);
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
 
-        client.send(toBothPartitions(3), 7);
+        client.send(toBothPartitions(ofKafkajs(3)), 7);
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);
     }
 
-    private ProduceRequestData toBothPartitions(int sequence) {
-        var request = produce(ORDERS, 0, idempotent(sequence));
+    /** Java's client of 2.1 to 2.3 sends version 7 too, doesn't name itself, and has several batches in flight. */
+    @Test
+    void anOldJavaProducerIsNotTakenForKafkajs() {
+        client.send(toBothPartitions(idempotent(2)), 7);
+
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    @Test
+    void norIsAClientThatHasNamedItself() {
+        var hello =
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2");
+        client.send(hello, 3);
+        client.receive(ApiVersionsResponseData.class);
+        client.send(toBothPartitions(ofKafkajs(2)), 7);
+
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    private static MemoryRecords ofKafkajs(int sequence) {
+        MemoryRecords records = idempotent(sequence);
+        records.batches().forEach(batch -> batch.setPartitionLeaderEpoch(0));
+        return records;
+    }
+
+    private ProduceRequestData toBothPartitions(MemoryRecords records) {
+        var request = produce(ORDERS, 0, records);
         var data = request.topicData().iterator().next();
         data.setPartitionData(List.of(
                 data.partitionData().getFirst(),
-                new ProduceRequestData.PartitionProduceData().setIndex(1).setRecords(idempotent(sequence))));
+                new ProduceRequestData.PartitionProduceData().setIndex(1).setRecords(records)));
         return request;
     }
 

@@ -10,8 +10,10 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
@@ -242,14 +244,29 @@ public final class SimulatedPartition {
         return send(node, requireNonNull(node.process()).resends, content, _ -> {});
     }
 
+    /** As the front end passes on a request of kafkajs for several partitions. */
+    public Attempt produceUnableToGoBack(Attempt.Content content) {
+        cluster.runUntil(this::isServed, ofSeconds(10));
+        return send(leader(), new Resends<>(() -> 0), _ -> Broker.CANNOT_GO_BACK, content, _ -> {});
+    }
+
     Attempt send(SimulatedNode node, Resends<Long> connection, Attempt.Content content, Consumer<Attempt> onAnswer) {
+        return send(node, connection, epoch -> epoch, content, onAnswer);
+    }
+
+    private Attempt send(
+            SimulatedNode node,
+            Resends<Long> connection,
+            IntUnaryOperator frontEnd,
+            Attempt.Content content,
+            Consumer<Attempt> onAnswer) {
         List<Attempt> attempts = cluster.invariants.attempts();
         Attempt attempt = new Attempt(attempts.size(), this, content, requireNonNull(node.process()), world.now());
         attempts.add(attempt);
         byte[] batch = attempt.toBatch();
         var arrival = connection.arrived(id, batch);
         world.note(() -> Trace.DETAIL + attempt + " is sent, having gone back in epoch " + arrival.wentBackInEpoch());
-        node.broker().produce(lastKnownTopic, index, batch, arrival.wentBackInEpoch(), result -> {
+        node.broker().produce(lastKnownTopic, index, batch, frontEnd.applyAsInt(arrival.wentBackInEpoch()), result -> {
             arrival.answered(result);
             world.note(() -> Trace.DETAIL + attempt + " in journal " + journal() + ": " + result);
             cluster.invariants.onAnswer(attempt, result);

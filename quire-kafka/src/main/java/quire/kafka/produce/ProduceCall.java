@@ -188,17 +188,20 @@ final class ProduceCall {
             write.batch = null;
             write.topic = topic;
             unfinished.incrementAndGet();
-            directory.broker().produce(topic, write.partition.index(), batch, wentBackInEpoch(write), write);
+            directory.broker().produce(topic, write.partition.index(), batch, wentBackInEpoch(write, batch), write);
         }
     }
 
     /**
      * If one partition of a request is refused, kafkajs takes back the sequences of all. A concurrent send then reuses those that were
-     * stored, and passes for a repeat. It doesn't name itself, so it is told by its version.
+     * stored, and passes for a repeat. It doesn't name itself, so it is told by its version, and from the Java clients of that
+     * version by its batch's leader epoch, where they put -1.
      */
-    private int wentBackInEpoch(Write write) {
-        boolean mayReuseSequences =
-                writes.size() > 1 && exchange.version() == KAFKAJS_VERSION && !exchange.hasNamedItsSoftware();
+    private int wentBackInEpoch(Write write, byte[] batch) {
+        boolean mayReuseSequences = writes.size() > 1
+                && exchange.version() == KAFKAJS_VERSION
+                && !exchange.hasNamedItsSoftware()
+                && Batches.leaderEpoch(batch) == 0;
         int epoch = write.wentBackInEpoch();
         return epoch == Broker.NO_EPOCH && mayReuseSequences ? Broker.CANNOT_GO_BACK : epoch;
     }
