@@ -14,6 +14,8 @@ The chosen replica, with a minute of read errors just after the loss was accepte
 - A file with gaps has a name of its own, so that it can't pass for a whole one later.
 
 **Cost.** With a sector that is bad for good, that node stays out of the journal for ten minutes more for each unreadable stretch, and the journal's writes may wait for it.
+At first the node's other replicas waited too, since they take turns. Now another joins in every 10 s while the disk has twice the room that all of those need (`GivenUpReplicas`).
+With less room they still take turns, or none might finish.
 
 **Still open.** Errors that last longer than that, and then pass. Waiting for ever would let one dead sector stop a journal with no way out, and the unread file can't be kept instead, since it is shared with topics that must be erasable.
 

@@ -6,7 +6,11 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.broker.replica.GivenUpReplicas;
+import quire.broker.replica.Salvage;
+import quire.model.Catalog;
 import quire.model.OffsetRange;
+import quire.model.Ticks;
 import quire.storage.disk.SimulatedDisk;
 
 /** A replica that no other can mend is set aside without its damage, and must not take anything else for that. */
@@ -86,6 +90,26 @@ class SettingAsideTest {
         workload.mendReportedDamage();
         assertThat(askFor(10_000, false)).isTrue();
         assertThat(lengths()).contains(wholeBytes);
+    }
+
+    @Test
+    void aReplicaThatWaitsForASectorHoldsUpNoOther() throws IOException {
+        for (int i = 0; i < 100; i++) {
+            workload.journals.get(1).produce(0, 440);
+            workload.running().drain();
+        }
+        workload.settle();
+        breakSector(3000);
+        var givenUp = new GivenUpReplicas(workload.store(), new Salvage(workload.store(), new Catalog()));
+        givenUp.add(0);
+        givenUp.add(1);
+
+        for (long waited = 0; waited < 2 * MINUTE; waited += Ticks.MILLIS) {
+            givenUp.tick();
+            workload.running().runFor(Ticks.MILLIS);
+        }
+
+        assertThat(givenUp.journals()).containsExactly(0);
     }
 
     private void breakSector(long position) {
