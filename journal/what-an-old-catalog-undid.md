@@ -14,6 +14,9 @@ At first those files outlasted their tenant's deletion, since nothing knew whose
 tenant and topic (`ForgottenTopics`), and deleting either makes it a deleted number. That costs some 30 bytes of metadata for each, in every snapshot and at
 every node's start. A tenant that was deleted and created again in the lost history is left out: its predecessor comes back, and deleting that again must not erase its messages.
 
+A commit takes 1 MiB of all this. At first the era began with the first, and a controller that failed just then lost the rest, since no node objected any more.
+Now the era begins with the last. The earlier ones are made in a tenure of their own, so the nodes go on objecting, and a successor asks them again. The operator may have to accept the loss once more.
+
 **Not taken.** Locking every login and stopping retention until an operator confirms needs no witness. But it shuts out all tenants and fills
 the disks after every loss, to cover a change of the last seconds. So that case stays, as a known issue: nodes save their catalogs 2 s after the
 last change, and the controllers confirm a change without waiting for that.

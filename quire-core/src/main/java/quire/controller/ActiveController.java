@@ -243,7 +243,12 @@ final class ActiveController {
         }
         if (history.isEraDue()) {
             if (rescue.hasHeard(history.objections())) {
-                history.beginEra(pending);
+                // Once the era has begun, no node objects any more, so a successor would never ask for the rest.
+                if (rescue.fitsOneCommit()) {
+                    history.beginEra(pending);
+                } else if (!history.hasBegunTenure()) {
+                    pending.add(history.beginTenure());
+                }
                 rescue.amend(pending);
                 commit(pending.changes(), List.of());
             }

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
+import quire.model.ByteWriter;
 import quire.model.Catalog;
 import quire.model.CatalogImage;
 import quire.model.Change;
@@ -184,8 +185,24 @@ public final class CatalogRescue {
         return tenant.quotas().getOrDefault(Quota.RETENTION_MS, fallback);
     }
 
+    /** Whether the next {@link #amend} leaves nothing over. */
+    public boolean fitsOneCommit() {
+        List<Change> left = left();
+        return firstPartOf(left).size() == left.size();
+    }
+
     /** Adds as much as fits of what isn't committed yet, and returns whether there was any. Nothing else may be decided until then. */
     public boolean amend(PendingCommit pending) {
+        List<Change> left = left();
+        firstPartOf(left).forEach(pending::add);
+        if (left.isEmpty()) {
+            asked.clear();
+        }
+        ticksWaited = 0;
+        return !left.isEmpty();
+    }
+
+    private List<Change> left() {
         tenants.values().removeIf(row -> row.equals(catalog.tenants().named(row.name())));
         topics.values()
                 .removeIf(row -> !(catalog.topic(row.number()) instanceof Topic committed)
@@ -194,11 +211,16 @@ public final class CatalogRescue {
         Stream<Change> safer = Stream.concat(
                 tenants.values().stream().map(Change.PutTenant::new),
                 topics.values().stream().map(Change.PutTopic::new));
-        Stream.concat(safer, owners.values().stream().map(Change.PutForgotten::new))
-                .takeWhile(_ -> pending.addedBytes() < BYTES_PER_COMMIT)
-                .forEachOrdered(pending::add);
-        asked.clear();
-        ticksWaited = 0;
-        return !tenants.isEmpty() || !topics.isEmpty() || !owners.isEmpty();
+        return Stream.concat(safer, owners.values().stream().map(Change.PutForgotten::new))
+                .toList();
+    }
+
+    private static List<Change> firstPartOf(List<Change> changes) {
+        ByteWriter sizer = new ByteWriter();
+        int count = 0;
+        while (count < changes.size() && sizer.size() < BYTES_PER_COMMIT) {
+            Change.write(changes.get(count++), sizer);
+        }
+        return changes.subList(0, count);
     }
 }

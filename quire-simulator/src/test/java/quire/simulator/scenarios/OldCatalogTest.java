@@ -4,8 +4,10 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -93,6 +95,36 @@ class OldCatalogTest {
         suffer(loss, rollBack);
 
         assertThat(tenants().idOf("acme")).matches(id -> id.owns(stamp) && id.owns(TenantId.FIRST.value()));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whatTakesSeveralCommitsOutlastsAChangeOfController(Loss loss) {
+        List<String> names = IntStream.range(0, 80).mapToObj(i -> "t" + i).toList();
+        for (String name : names) {
+            var bulky = new Login(name, "v".repeat(30_000));
+            order(new TenantCommand.Create(new Tenant(name, List.of(bulky), Map.of()), 100));
+        }
+        SimulatedPartition orders = cluster.createPartition("orders");
+        Runnable rollBack = cluster.backUpControllers();
+        names.forEach(name -> order(new TenantCommand.SetSuspended(name, true)));
+        orders.produce("paid").awaitAcknowledged();
+        cluster.runFor(Duration.ofMinutes(6));
+
+        accept(loss, rollBack);
+        long version = cluster.metadataVersion();
+        cluster.heal();
+        cluster.runUntil(() -> cluster.metadataVersion() > version, ofSeconds(30));
+        cluster.deposeController();
+        cluster.runFor(ofSeconds(10));
+        cluster.acceptLossAtController();
+        cluster.runFor(ofSeconds(5));
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        cluster.healAndSettle();
+
+        assertThat(names.stream().filter(name -> !tenants().isSuspended(name))).isEmpty();
+        assertThat(orders.consumeAll()).containsExactly("paid");
     }
 
     @Test
@@ -221,6 +253,13 @@ class OldCatalogTest {
     }
 
     private void suffer(Loss loss, Runnable rollBack) {
+        accept(loss, rollBack);
+        cluster.heal();
+        cluster.runFor(ofSeconds(5));
+        cluster.healAndSettle();
+    }
+
+    private void accept(Loss loss, Runnable rollBack) {
         if (loss == Loss.WITH_ALL_NODES_RESTARTED) {
             cluster.nodes().forEach(SimulatedNode::kill);
         }
@@ -232,8 +271,5 @@ class OldCatalogTest {
             cluster.runFor(ofSeconds(10));
             cluster.acceptLossAtController();
         }
-        cluster.heal();
-        cluster.runFor(ofSeconds(5));
-        cluster.healAndSettle();
     }
 }
