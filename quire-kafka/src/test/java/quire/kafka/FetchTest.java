@@ -108,6 +108,8 @@ class FetchTest {
                 Stream.generate(() -> new RawClient(node.port)).limit(40).toList();
         crowd.forEach(member -> member.send(fetch(topic, 0)));
         await("some have no memory to read into", () -> node.stats().parkedFetches() > 20);
+        // One that came later would count as urgent too, and take the memory that is left.
+        await("all have come", () -> node.stats().parkedFetches() + node.broker.diskReads.get() == crowd.size());
 
         node.broker.diskTurn = CompletableFuture.completedFuture(true);
         node.broker.urgentReads = true;
