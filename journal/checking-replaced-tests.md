@@ -49,3 +49,12 @@ took as long to a quiet partition as to a hot one, with medians of 0.26 to 0.40 
 
 Shorter arrays in `Samples` make random damage hit the structure more often. The differential test's last epoch of an era is its
 first when nothing moves. `JournalPoolTest` covers `ControllerConfigTest`. `ShuttlePhase` still demands all 64 pieces, and only counts them elsewhere.
+
+## Races in tests, found in the last review
+
+- `FetchTest` made reads urgent when only 21 of its crowd of 40 had arrived. The rest then counted as urgent too, and took the memory
+  of the one read that was to pass them. It failed on its 33rd repetition. It now waits for all 40, and passed 150.
+- `VoterOfALostHistoryTest`'s first case took it that both histories need equally many elections. On a busy machine the lost one needed
+  more in 2 runs of 16, and its voter then rightly stays out. The case now lets the terms jump if so, as an accepted loss does.
+- Two were found by reading. `OpenDescriptorsTest` could meet a descriptor that another thread had just closed. And a case of
+  `GroupListingTest` that is expected to fail would have passed while shards were slow to load.

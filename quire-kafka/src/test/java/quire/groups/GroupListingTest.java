@@ -198,6 +198,8 @@ class GroupListingTest {
     @Test
     @ExpectedToFail
     void aGroupThatHasJustMovedIsListedOnceForAnyClient() {
+        // A refusal because shards are still loading would list nothing too.
+        Stream.of(groups, other).forEach(node -> new GroupRequests(node).awaitAllShards());
         giveShardToOtherNode();
 
         assertThat(tryList().join().groups()).as("its new coordinator lists it").isEmpty();

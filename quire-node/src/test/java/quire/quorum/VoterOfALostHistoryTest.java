@@ -38,6 +38,11 @@ class VoterOfALostHistoryTest {
             voters.commit("since");
             voters.commit("later");
             voters.start(5);
+            // The terms are usually equal. If the lost history took more elections, the fifth rightly stays out.
+            voters.await("the fifth's term", () -> voters.status(5).term() > 0);
+            if (voters.status(5).term() > voters.status(voters.leader()).term()) {
+                skipTo(Quorum.TERMS_PER_LOSS, voters);
+            }
             voters.commit("last");
             voters.await(
                     "the fifth to vote and follow",
