@@ -58,3 +58,5 @@ first when nothing moves. `JournalPoolTest` covers `ControllerConfigTest`. `Shut
   more in 2 runs of 16, and its voter then rightly stays out. The case now lets the terms jump if so, as an accepted loss does.
 - Two were found by reading. `OpenDescriptorsTest` could meet a descriptor that another thread had just closed. And a case of
   `GroupListingTest` that is expected to fail would have passed while shards were slow to load.
+- `DepartedProducerTest` could let the writes go on before the node had looked at what was left, and missed its bug in 2 runs of 12.
+  It now waits for the event loop, and missed none.
