@@ -104,10 +104,10 @@ class AuditKeepsIntactMessagesTest extends LossStory {
         cluster.healAndSettle();
 
         spoil(nothingOf(b));
-        nodesOf(a).forEach(node -> PassingReadErrorTest.failReadsAt(node, 4000));
+        nodesOf(a).forEach(node -> node.failReadsAt(4000));
         accept(b);
         cluster.runFor(ofSeconds(60));
-        nodesOf(a).forEach(node -> PassingReadErrorTest.failReadsAt(node, -1));
+        nodesOf(a).forEach(node -> node.failReadsAt(-1));
         cluster.runUntil(() -> orders.earlierPieces().isEmpty(), ofSeconds(60));
 
         assertThat(intact)

@@ -10,24 +10,15 @@ import quire.simulator.SimulatedNode;
 
 /** Reads fail for ten seconds and then work again. No byte on any disk has changed. */
 class PassingReadErrorTest extends OneJournalStory {
-    static void failReadsAt(SimulatedNode node, long position) {
-        node.damageDisk(disk -> {
-            disk.list().keySet().stream()
-                    .filter(name -> name.endsWith(".log"))
-                    .forEach(name -> disk.breakSector(name, position));
-            return position < 0 ? "reads work again" : "reads fail";
-        });
-    }
-
     @Test
     void nothingIsLostWhenStorageThatAllThreeReplicasShareFailsReadsForAWhile() {
         var written = orders.fill(100);
         cluster.runFor(ofSeconds(6));
 
-        List.of(a, b, c).forEach(node -> failReadsAt(node, 4000));
+        List.of(a, b, c).forEach(node -> node.failReadsAt(4000));
         var _ = orders.readVia(a, 0, 1 << 20);
         cluster.runFor(ofSeconds(10));
-        List.of(a, b, c).forEach(node -> failReadsAt(node, -1));
+        List.of(a, b, c).forEach(node -> node.failReadsAt(-1));
         cluster.runFor(ofSeconds(60));
 
         assertThat(orders.consumeAll()).isEqualTo(written);
@@ -73,7 +64,7 @@ class PassingReadErrorTest extends OneJournalStory {
         List.of(a, b, c).forEach(node -> node.damageDisk(disk -> disk.breakSectorHolding("second")));
         List.of(a, b, c).forEach(SimulatedNode::start);
         cluster.runFor(ofSeconds(10));
-        List.of(a, b, c).forEach(node -> failReadsAt(node, -1));
+        List.of(a, b, c).forEach(node -> node.failReadsAt(-1));
         cluster.runFor(ofSeconds(60));
 
         assertThat(orders.consumeAll()).isEqualTo(written);
@@ -101,10 +92,10 @@ class PassingReadErrorTest extends OneJournalStory {
         b.wipeDisk();
         c.wipeDisk();
 
-        failReadsAt(a, 4000);
+        a.failReadsAt(4000);
         var _ = orders.readVia(a, 0, 1 << 20);
         cluster.runFor(ofSeconds(10));
-        failReadsAt(a, -1);
+        a.failReadsAt(-1);
         b.start();
         c.start();
         cluster.runFor(ofSeconds(60));

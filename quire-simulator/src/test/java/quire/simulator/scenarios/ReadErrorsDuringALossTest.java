@@ -3,7 +3,6 @@ package quire.simulator.scenarios;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static quire.simulator.scenarios.PassingReadErrorTest.failReadsAt;
 
 import java.util.List;
 import java.util.Map;
@@ -30,11 +29,11 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
         cluster.heal();
         cluster.runFor(ofSeconds(10));
 
-        failReadsAt(a, 4000);
+        a.failReadsAt(4000);
         assertThat(cluster.administer(new AdminCommand.AcceptLoss(orders.journal())))
                 .matches(AdminResult::isOk);
         cluster.runFor(ofSeconds(60));
-        failReadsAt(a, -1);
+        a.failReadsAt(-1);
         cluster.healAndSettle();
 
         assertThat(orders.consumeAll()).hasSameSizeAs(written).isEqualTo(written);
