@@ -5,7 +5,7 @@ checked the records against [the list of promises](../docs/promises.md). **The o
 which is [a known issue](default-clients-and-a-frozen-leader.md), and once on a starved machine. No run tried the README's other known issues, which still break the promises that they touch.
 
 ## The runs
-Each had six cores. Fixes were still landing, so **no long run was of the final commit**.
+Each had six cores. Fixes were still landing, so these runs are of earlier commits; the next section has those that followed.
 
 | run | commit | faults | acknowledged | result |
 |---|---|--:|--:|---|
@@ -22,6 +22,22 @@ Each had six cores. Fixes were still landing, so **no long run was of the final 
 
 The run that broke `WRITES_RESUME` did so before its first fault, and stalled for up to 47 s, with a CPU wait of 82 to 95%. The same kinds had each passed alone on earlier commits.
 A run at 0d70a3f, before the producers' fix, still found librdkafka's duplicates. The outside recorder's seeds were those that had shown the bugs, but for the fourth run's.
+
+## After the last fixes
+A second tester, who also wrote none of the broker, repeated the recorded runs at e00979c2. Each had a new seed and six cores, and ran once.
+
+| run | seed | faults | acknowledged | result |
+|---|--:|--:|--:|---|
+| The outside recorder: 23 kinds, one at a time | 81101 | 23 | 1,560,761 | **P31 broke** for default clients, which waited 13 to 49 s in an isolation and a long pause; all else held |
+| The same: splits, and cuts of the controller's peer port | 81202 | 4 | 435,885 | all held |
+| The same: overlapping faults on six nodes, untimed | 81303 | 38 | 587,594 | all held |
+| The same: large packets lost | 81707 | 5 | 558,788 | all held; default librdkafka waited 8.6 s at worst |
+| `bin/faults --thorough --librdkafka`: `REFUSAL_HEARD_LATE`, `MINORITY_SPLIT`, `UNDIALLABLE_NEWCOMER`, a pause in mid-move | 81404 | 4 | 329,385 | all held; the split stalled writes for 8.3 s |
+| The same: old disks, a decommission, a cut in mid-move | 81505 | 6 | 213,803 | all held |
+| The same: old and empty disks, a node gone for good, a replaced controller, a peer port cut, a power cut in mid-move | 81606 | 6 | 408,820 | all held |
+| **together** | | **86** | **4,095,036** | |
+
+TLS, logins and the scripts' direct questions were not repeated. The table below is of the earlier runs, and what it leaves unchecked still is.
 
 ## Each promise
 "Held" covers only what the last column says.
