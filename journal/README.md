@@ -215,3 +215,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-voter-of-the-last-format](a-voter-of-the-last-format.md): an old controller's files were taken in if the store was empty
 - [the-promises-checked-again](the-promises-checked-again.md): which held after the fixes, which broke, and which nobody checked
 - [what-the-fixes-cost-together](what-the-fixes-cost-together.md): throughput before and after, at both sizes
+- [a-revocation-outlasts-lost-metadata](a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then

@@ -25,8 +25,14 @@ public interface Host extends Network {
     /** What {@link #saveCatalog} was last given, or any other bytes, or none. Called once, at the start. */
     byte[] savedCatalog();
 
-    /** Called on the maintenance thread. It needn't be durable, or even succeed. */
-    void saveCatalog(byte[] image);
+    /** Called on the maintenance thread. Returns whether it is flushed; if not, the earlier one may be left. */
+    boolean saveCatalog(byte[] image);
+
+    /** As {@link #savedCatalog}, for the rows that have changed since. */
+    byte[] savedAmendments();
+
+    /** As {@link #saveCatalog}. */
+    boolean saveAmendments(byte[] rows);
 
     /** What {@link #saveBookmark} was given for this cluster, last or earlier, or none. Called once, at the start. */
     Bookmark savedBookmark(long clusterId);

@@ -108,7 +108,7 @@ final class ActiveController {
         this.topicNames = new TopicNameGuard(state);
         this.adminRequests = new AdminQueue(state.catalog().tenants());
         this.history = new HistoryGuard(state, floors, term);
-        this.rescue = new CatalogRescue(state.catalog(), network);
+        this.rescue = new CatalogRescue(state, network);
         this.registrar = new NodeRegistrar(clusterId, history, detector, duplicates, network);
     }
 
@@ -142,7 +142,7 @@ final class ActiveController {
 
     void receive(Member from, ControlMessage.ToController message) {
         if (message instanceof ControlMessage.Recollection recollection) {
-            rescue.onRecollection(from, recollection.rows());
+            rescue.onRecollection(from, recollection);
             decideSoon();
         }
         NodeInfo node = state.topology().node(from.node());
@@ -241,11 +241,12 @@ final class ActiveController {
         if (state.clusterId() == 0) {
             pending.add(new Change.Founded(clusterId));
         }
+        rescue.takeAnswers(history.isEraDue());
         if (history.isEraDue()) {
             if (rescue.hasHeard(history.objections())) {
                 // Once the era has begun, no node objects any more, so a successor would never ask for the rest.
                 if (rescue.fitsOneCommit()) {
-                    history.beginEra(pending);
+                    history.beginEra(pending, rescue.recalledVersion());
                 } else if (!history.hasBegunTenure()) {
                     pending.add(history.beginTenure());
                 }
@@ -254,12 +255,15 @@ final class ActiveController {
             }
             return;
         }
-        if (rescue.amend(pending)) {
-            commit(pending.changes(), List.of());
-            return;
-        }
         if (history.awaitsLaterTerm()) {
             quorum.skipTo(state.lineage().era().term());
+            return;
+        }
+        if (rescue.amendLate(pending)) {
+            if (!history.hasBegunTenure()) {
+                pending.add(history.beginTenure());
+            }
+            commit(pending.changes(), List.of());
             return;
         }
         List<NodeHello> objections = history.objections();
@@ -305,7 +309,7 @@ final class ActiveController {
     }
 
     private void decideLiveness(PendingCommit pending) {
-        registrar.decide(pending);
+        registrar.decide(pending, rescue::mayRegister);
         if (reach.isHandingOver()) {
             return;
         }

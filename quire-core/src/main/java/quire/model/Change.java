@@ -9,6 +9,9 @@ public sealed interface Change {
 
     record BeginEra(Lineage.Era era) implements Change {}
 
+    /** See {@link Lineage.Era#recalledVersion}. */
+    record Recalled(long version) implements Change {}
+
     record PutNode(NodeInfo node) implements Change {}
 
     /** Its id is kept among the {@linkplain ClusterState#retiredNodes retired}. */
@@ -106,6 +109,7 @@ public sealed interface Change {
                     PutForgotten.class,
                     (m, out) -> out.struct(m.owner(), ForgottenTopics.Owner::write),
                     in -> new PutForgotten(in.struct(ForgottenTopics.Owner::read)))
+            .add(53, Recalled.class, (m, out) -> out.int64(m.version()), in -> new Recalled(in.int64()))
             .add(
                     30,
                     ForgetDeletedNames.class,

@@ -29,6 +29,9 @@ public final class ClusterState {
         /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
         void topicChanged(@Nullable Topic before, @Nullable Topic after);
 
+        /** In any way, its deletion included. */
+        default void tenantChanged(String tenant) {}
+
         /** @param tenant may be {@link Tenant#DEFAULTS} */
         default void retentionCapChanged(String tenant) {}
 
@@ -119,6 +122,7 @@ public final class ClusterState {
                     // So many that the count is above any that the lost history reached.
                     catalog.countDeletions(era.number());
                 }
+                case Change.Recalled(long recalled) -> lineage = lineage.withRecalled(recalled);
                 case Change.PutTopic(Topic topic) -> {
                     observer.topicChanged(catalog.put(topic), topic);
                     catalog.skipNumbersBelow(topic.lastNumber() + 1);
@@ -128,7 +132,7 @@ public final class ClusterState {
                 case Change.ReserveProducerIds(long next) -> nextProducerId = next;
                 case Change.PutTenant(Tenant tenant) -> catalog.tenants().put(tenant, observer);
                 case Change.RemoveTenant(String name) -> {
-                    catalog.tenants().remove(name);
+                    catalog.tenants().remove(name, observer);
                     catalog.countDeletions(catalog.forgotten().delete(name, _ -> true));
                 }
                 case Change.PutForgotten(ForgottenTopics.Owner owner) ->

@@ -28,6 +28,11 @@ public final class Tenants {
         return tenant == null || tenant.deleted() ? null : tenant;
     }
 
+    /** Also that of a deleted tenant. */
+    public @Nullable Tenant row(String name) {
+        return byName.get(name);
+    }
+
     /** Every name has one, whether or not it has a row. */
     public TenantId idOf(String name) {
         Tenant tenant = byName.get(name);
@@ -81,13 +86,16 @@ public final class Tenants {
         }
         Tenant before = byName.put(tenant.name(), tenant);
         version++;
+        if (!tenant.equals(before)) {
+            observer.tenantChanged(tenant.name());
+        }
         if (!Objects.equals(cap, before == null ? null : before.quotas().get(Quota.RETENTION_MS))) {
             observer.retentionCapChanged(tenant.name());
         }
     }
 
-    void remove(String name) {
-        put(Tenant.afterDeletion(name, idOf(name)), ClusterState.Observer.NONE);
+    void remove(String name, ClusterState.Observer observer) {
+        put(Tenant.afterDeletion(name, idOf(name)), observer);
     }
 
     /** Catches up with a later copy in place, so that no login is ever missing by mistake. */

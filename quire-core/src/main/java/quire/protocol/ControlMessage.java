@@ -130,11 +130,11 @@ public sealed interface ControlMessage extends Message {
     /** The answer to a {@link Canvass}. */
     record Reach(List<Member> present) implements ToController {}
 
-    /** From a controller that is about to accept a loss, to a node that knew more, with the digests of its own catalog. */
+    /** From a controller that is accepting a loss, to a node that may know more, with the digests of its own catalog. */
     record Recall(List<byte[]> digests) implements ControlMessage {}
 
-    /** The answer to a {@link Recall}: the topics and tenants on the shelves that differ. */
-    record Recollection(CatalogImage.Rows rows) implements ToController {
+    /** The answer to a {@link Recall}: the topics and tenants on the shelves that differ, as of that bookmark at least. */
+    record Recollection(CatalogImage.Rows rows, Bookmark upTo) implements ToController {
         @Override
         public Lane lane() {
             return Lane.BULK;

@@ -1,22 +1,31 @@
 package quire.node;
 
+import static java.nio.file.StandardOpenOption.READ;
+
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Holds the node's {@link quire.model.CatalogImage}. Losing it costs one larger pull, so it is never flushed. */
+/**
+ * Holds the node's {@link quire.model.CatalogImage}, or the amendments to it. Losing one costs only a larger pull, unless the
+ * controllers lose their disks too.
+ */
 final class CatalogFile {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogFile.class);
 
     private final Path file;
+    private final Path next;
+    private boolean isFailing;
 
-    CatalogFile(Path dataDirectory) {
-        file = dataDirectory.resolve("catalog.cache");
+    CatalogFile(Path dataDirectory, String name) {
+        file = dataDirectory.resolve(name + ".cache");
+        next = dataDirectory.resolve(name + ".next");
     }
 
     byte[] read() {
@@ -27,15 +36,24 @@ final class CatalogFile {
         }
     }
 
-    void write(byte[] image) {
-        Path next = file.resolveSibling("catalog.next");
+    /** Returns whether the bytes are flushed. */
+    boolean write(byte[] bytes) {
         try {
             try (var out = new FileOutputStream(next.toFile())) {
-                out.write(image);
+                out.write(bytes);
+                out.getFD().sync();
             }
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel folder = FileChannel.open(file.resolveSibling("."), READ)) {
+                folder.force(true);
+            }
+            isFailing = false;
         } catch (IOException e) {
-            LOG.warn("Could not save {}, so the next start will pull more metadata: {}", file, e.toString());
+            if (!isFailing) {
+                LOG.warn("Could not save {}, so the next start will pull more metadata: {}", file, e.toString());
+            }
+            isFailing = true;
         }
+        return !isFailing;
     }
 }

@@ -17,6 +17,8 @@ final class DataFolder {
             "lost+found",
             "catalog.cache",
             "catalog.next",
+            "amendments.cache",
+            "amendments.next",
             BookmarkFile.NAME,
             BookmarkFile.NAME + ".next",
             Founders.FILE_NAME,

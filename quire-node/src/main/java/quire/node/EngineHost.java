@@ -56,6 +56,7 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     private final Pace pace = new Pace();
     private final EventLoop loop = Sockets.newLoop("engine", pace);
     private final CatalogFile catalogFile;
+    private final CatalogFile amendmentsFile;
     private final BookmarkFile bookmarkFile;
     private final Executor engineThread;
     private final Executor readers;
@@ -71,7 +72,8 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     EngineHost(NodeConfig config, @Nullable Tls tls, Fuse fuse) throws IOException {
         this.config = config;
         this.fuse = fuse;
-        this.catalogFile = new CatalogFile(config.data());
+        this.catalogFile = new CatalogFile(config.data(), "catalog");
+        this.amendmentsFile = new CatalogFile(config.data(), "amendments");
         this.engineThread = fuse.guard(loop);
         this.readers = threads("reader", READER_THREADS);
         this.maintenance = threads("maintenance", 1);
@@ -270,8 +272,18 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     }
 
     @Override
-    public void saveCatalog(byte[] image) {
-        catalogFile.write(image);
+    public boolean saveCatalog(byte[] image) {
+        return catalogFile.write(image);
+    }
+
+    @Override
+    public byte[] savedAmendments() {
+        return amendmentsFile.read();
+    }
+
+    @Override
+    public boolean saveAmendments(byte[] rows) {
+        return amendmentsFile.write(rows);
     }
 
     @Override

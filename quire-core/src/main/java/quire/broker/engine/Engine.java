@@ -174,7 +174,7 @@ public final class Engine implements Broker {
         journals = new HostedJournals(
                 nodeId(), store, givenUp, catalog, assembler::create, writes, scheduler, listeners, host::fail);
 
-        var cache = new CatalogCache(catalog, store::space, maintenance, host::saveCatalog);
+        var cache = new CatalogCache(cluster, store::space, maintenance, host);
         feed = new MetadataFeed(
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine());

@@ -47,6 +47,8 @@ public final class MetadataFeed {
      */
     private CatalogImage saved;
 
+    private CatalogAmendments amendments;
+
     private boolean hasBeenRegistered;
     private boolean isRecalling;
     private long tick;
@@ -74,10 +76,11 @@ public final class MetadataFeed {
         this.messenger = messenger;
         this.cache = cache;
         this.telemetry = telemetry;
-        this.topics = topics;
+        this.topics = cache.before(topics);
         this.onAdvance = onAdvance;
         this.history = new LocalHistory(config.self(), cluster, store, giveUpReplica, host);
         this.saved = CatalogImage.decode(host.savedCatalog());
+        this.amendments = CatalogAmendments.decode(host.savedAmendments(), store.clusterId());
     }
 
     /** An incarnation is random, so metadata that names this one is newer than anything the disk may remember. */
@@ -176,12 +179,14 @@ public final class MetadataFeed {
         }
         isRecalling = true;
         Optional<CatalogImage> onDisk = hasBeenRegistered ? Optional.empty() : Optional.of(saved);
+        CatalogAmendments since = amendments;
+        Bookmark upTo = hasBeenRegistered ? cluster.bookmark() : since.upTo();
         host.maintenance().execute(() -> {
-            CatalogImage.Rows rows =
-                    onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog())).rowsBeyond(digests);
+            CatalogImage.Rows rows = since.appliedTo(
+                    onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog())).rowsBeyond(digests));
             host.engine().execute(() -> {
                 isRecalling = false;
-                messenger.send(controller, new Recollection(rows));
+                messenger.send(controller, new Recollection(rows, upTo));
             });
         });
     }
@@ -201,9 +206,7 @@ public final class MetadataFeed {
         telemetry.metadataBytes += outset.outline().length + outset.rows().bytes();
         Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
         if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
-            if (outset.rows().isEmpty()) {
-                cache.markSaved();
-            }
+            cache.onFilled(outset.rows().isEmpty(), amendments);
             advanced();
         }
     }
@@ -238,6 +241,7 @@ public final class MetadataFeed {
         if (isRegistered()) {
             hasBeenRegistered = true;
             saved = CatalogImage.EMPTY;
+            amendments = CatalogAmendments.NONE;
             history.advanced();
         }
         onAdvance.run();

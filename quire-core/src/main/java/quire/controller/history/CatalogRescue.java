@@ -1,5 +1,9 @@
 package quire.controller.history;
 
+import java.util.ArrayList;
+import quire.model.Lineage;
+import quire.model.JournalRow;
+import quire.model.ClusterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +33,9 @@ import quire.protocol.ControlMessage;
  * lost history for their catalogs, and takes from them whatever is the safer choice, and whose the forgotten topics were. It takes
  * nothing else, since a node's
  * copy may be older than the controllers' in places, or from another fork.
+ *
+ * <p>A node that was down or silent then is asked before it is registered, for as long as any journal is still to be verified. No
+ * journal is, and so none deletes or serves anything, until its nodes are registered.
  */
 public final class CatalogRescue {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRescue.class);
@@ -36,33 +43,59 @@ public final class CatalogRescue {
     private static final int PATIENCE_TICKS = 10 * Ticks.PER_SECOND;
     private static final int BYTES_PER_COMMIT = 1 << 20;
 
+    private final ClusterState state;
     private final Catalog catalog;
+    private final CatalogImage.Maker images;
     private final Network network;
     private final Set<Integer> asked = new TreeSet<>();
     private final Set<Integer> awaited = new TreeSet<>();
+    private final Map<Integer, Member> answered = new TreeMap<>();
+    private final List<ControlMessage.Recollection> answers = new ArrayList<>();
     private final Map<Long, Topic> topics = new TreeMap<>();
     private final Map<String, Tenant> tenants = new TreeMap<>();
     private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
     private List<byte[]> digests = List.of();
     private int ticksWaited;
+    private long recalledVersion;
 
-    public CatalogRescue(Catalog catalog, Network network) {
-        this.catalog = catalog;
+    public CatalogRescue(ClusterState state, Network network) {
+        this.state = state;
+        this.catalog = state.catalog();
+        this.images = new CatalogImage.Maker(catalog);
         this.network = network;
     }
 
     /** Asks those that are yet to be asked. Returns whether all have answered, or have had their time. */
     public boolean hasHeard(List<NodeHello> witnesses) {
         for (NodeHello witness : witnesses) {
-            if (asked.isEmpty()) {
-                digests = CatalogImage.of(catalog).digests();
-            }
             if (asked.add(witness.member().node())) {
-                awaited.add(witness.member().node());
-                network.send(witness.member().node(), new ControlMessage.Recall(digests));
+                ask(witness.member().node());
             }
         }
         return awaited.isEmpty();
+    }
+
+    /** If not, asks the node what it knows. */
+    public boolean mayRegister(NodeHello hello) {
+        Member member = hello.member();
+        if (hello.hello().clusterId() == 0
+                || member.equals(answered.get(member.node()))
+                || state.topology().journals().stream().noneMatch(JournalRow::isUnverified)) {
+            return true;
+        }
+        if (!awaited.contains(member.node())) {
+            ask(member.node());
+        }
+        return false;
+    }
+
+    private void ask(int node) {
+        if (awaited.isEmpty()) {
+            digests = images.image().digests();
+            ticksWaited = 0;
+        }
+        awaited.add(node);
+        network.send(node, new ControlMessage.Recall(digests));
     }
 
     public void tick() {
@@ -70,7 +103,7 @@ public final class CatalogRescue {
             return;
         }
         if (++ticksWaited >= PATIENCE_TICKS) {
-            LOG.warn("Going on without what nodes {} knew of revoked logins and raised retention", awaited);
+            LOG.warn("Nodes {} haven't said what they knew of revoked logins and raised retention, and will be asked when they call", awaited);
             awaited.clear();
         } else if (ticksWaited % ASK_TICKS == 0) {
             awaited.forEach(node -> network.send(node, new ControlMessage.Recall(digests)));
@@ -82,8 +115,29 @@ public final class CatalogRescue {
         awaited.remove(node);
     }
 
-    public void onRecollection(Member from, CatalogImage.Rows rows) {
+    public void onRecollection(Member from, ControlMessage.Recollection answer) {
         if (awaited.remove(from.node())) {
+            answered.put(from.node(), from);
+            answers.add(answer);
+        }
+    }
+
+    /** Only between commits, or rows would be amended as they were before the one in flight. */
+    public void takeAnswers(boolean isEraDue) {
+        answers.forEach(answer -> takeFrom(answer, isEraDue));
+        answers.clear();
+    }
+
+    private void takeFrom(ControlMessage.Recollection answer, boolean isEraDue) {
+        boolean isOfTheLostHistory = !state.includes(answer.upTo());
+        // Since the era began, an operator may have changed these rows again, so nothing is taken from the same version twice.
+        Lineage.Era era = state.lineage().era();
+        boolean isNews = isOfTheLostHistory
+                && answer.upTo().era() < era.number()
+                && answer.upTo().version() > Math.max(recalledVersion, era.recalledVersion());
+        if (isEraDue || isNews) {
+            CatalogImage.Rows rows = answer.rows();
+            recalledVersion = Math.max(recalledVersion, isOfTheLostHistory ? answer.upTo().version() : 0);
             rows.topics().forEach(this::takeFrom);
             // The default cap first, since the others are compared with it.
             rows.tenants().stream()
@@ -185,21 +239,33 @@ public final class CatalogRescue {
         return tenant.quotas().getOrDefault(Quota.RETENTION_MS, fallback);
     }
 
+    public long recalledVersion() {
+        return recalledVersion;
+    }
+
     /** Whether the next {@link #amend} leaves nothing over. */
     public boolean fitsOneCommit() {
         List<Change> left = left();
         return firstPartOf(left).size() == left.size();
     }
 
-    /** Adds as much as fits of what isn't committed yet, and returns whether there was any. Nothing else may be decided until then. */
-    public boolean amend(PendingCommit pending) {
-        List<Change> left = left();
-        firstPartOf(left).forEach(pending::add);
-        if (left.isEmpty()) {
-            asked.clear();
+    /** Adds as much as fits of what isn't committed yet. */
+    public void amend(PendingCommit pending) {
+        firstPartOf(left()).forEach(pending::add);
+    }
+
+    /** The same once the era has begun. Returns whether there was anything, since nothing else may be decided until then. */
+    public boolean amendLate(PendingCommit pending) {
+        asked.clear();
+        if (recalledVersion <= state.lineage().era().recalledVersion()) {
+            recalledVersion = 0;
+            return false;
         }
-        ticksWaited = 0;
-        return !left.isEmpty();
+        if (fitsOneCommit()) {
+            pending.add(new Change.Recalled(recalledVersion));
+        }
+        amend(pending);
+        return true;
     }
 
     private List<Change> left() {

@@ -138,7 +138,7 @@ public final class HistoryGuard {
     }
 
     /** Who runs, leads and is in sync is out of date, so every node registers again and every journal compares its logs. */
-    public void beginEra(PendingCommit pending) {
+    public void beginEra(PendingCommit pending, long recalledVersion) {
         int era = floors.eraAbove(IntStream.concat(
                         pending.journals().stream().mapToInt(JournalRow::epoch),
                         histories().mapToInt(NodeHistory::highestEpoch))
@@ -154,7 +154,7 @@ public final class HistoryGuard {
                 era);
         pending.add(beginTenure());
         pending.add(new Change.BeginEra(
-                new Lineage.Era(era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked)));
+                new Lineage.Era(era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked, recalledVersion)));
         pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         for (JournalRow row : pending.journals()) {
             // Whoever is left out of a forked journal's set copies it afresh.

@@ -1,5 +1,6 @@
 package quire.controller.membership;
 
+import java.util.function.Predicate;
 import java.util.Map;
 import java.util.TreeMap;
 import quire.controller.commit.PendingCommit;
@@ -73,11 +74,13 @@ public final class NodeRegistrar {
         waiting.put(hello.member().node(), hello);
     }
 
-    public void decide(PendingCommit pending) {
-        waiting.values().stream()
-                .filter(hello -> !history.isStranded(hello))
-                .forEach(hello -> register(hello, pending));
-        waiting.clear();
+    /** @param isDue those that aren't go on waiting */
+    public void decide(PendingCommit pending, Predicate<NodeHello> isDue) {
+        waiting.values().removeIf(history::isStranded);
+        for (NodeHello hello : waiting.values().stream().filter(isDue).toList()) {
+            waiting.remove(hello.member().node());
+            register(hello, pending);
+        }
         history.keepHeardLogs(pending);
     }
 

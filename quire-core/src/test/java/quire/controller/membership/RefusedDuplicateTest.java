@@ -84,7 +84,7 @@ class RefusedDuplicateTest {
         var pending = new PendingCommit(stopped);
         duplicates.onHello(process, address, stopped);
         registrar.add(new NodeHello(process, new ControlMessage.Hello(0, address, "", history)));
-        registrar.decide(pending);
+        registrar.decide(pending, _ -> true);
         return pending.topology().isRegistered(process);
     }
 

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 import quire.model.Login;
@@ -128,7 +127,6 @@ class OldCatalogTest {
     }
 
     @Test
-    @ExpectedToFail("No node has saved the change yet, so nothing that is left tells of it")
     void aLoginThatWasRevokedJustBeforeEveryNodeStoppedStaysOut() {
         cluster.createPartition("acme.orders");
         order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
@@ -140,6 +138,84 @@ class OldCatalogTest {
         suffer(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
 
         assertThat(tenants().login(OLD.name())).isNull();
+    }
+
+    @Test
+    void soDoesOneThatWasRevokedWhileTheCatalogKeptChanging() {
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        SimulatedPartition orders = cluster.createTopic("orders", 1, Map.of(Topic.RETENTION_MS, "20000")).getFirst();
+        Runnable rollBack = cluster.backUpControllers();
+        cluster.runFor(ofSeconds(5));
+        order(new TenantCommand.Revoke(OLD.name()));
+        order(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, "-1"), List.of()));
+        orders.produce("paid").awaitAcknowledged();
+        for (int second = 0; second < 30; second++) {
+            cluster.createTopic("churn" + second, 1, Map.of());
+            cluster.runFor(ofSeconds(1));
+        }
+
+        suffer(Loss.WITH_ALL_NODES_RESTARTED, rollBack);
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(tenants().login(OLD.name())).isNull();
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void nodesThatWereDownWhenTheLossWasAcceptedAreAskedWhenTheyReturn() {
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD, SPARE), Map.of()), 100));
+        List<SimulatedNode> others = cluster.nodes().subList(3, 5);
+        SimulatedPartition orders = cluster.createPartitionOn(
+                "orders", Map.of(Topic.RETENTION_MS, "20000"), cluster.nodes().subList(2, 5));
+        cluster.runFor(ofSeconds(5));
+        Runnable rollBack = backUpControllersNodesWhole();
+        order(new TenantCommand.Revoke(OLD.name()));
+        order(new AdminCommand.ConfigureTopic(orders.topic().number(), Map.of(Topic.RETENTION_MS, "-1"), List.of()));
+        orders.produce("paid").awaitAcknowledged();
+        cluster.runFor(ofSeconds(30));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        cluster.nodes().subList(0, 3).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(60));
+        assertThat(tenants().login(OLD.name())).as("nobody has told of it yet").isNotNull();
+
+        others.forEach(SimulatedNode::start);
+        cluster.healAndSettle();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(requireNonNull(tenants().named("acme")).logins()).containsExactly(SPARE);
+        assertThat(orders.consumeAll()).containsExactly("paid");
+    }
+
+    @Test
+    void oneThatKnowsNoMoreThanTheOthersDidUndoesNoNewPassword() {
+        cluster.createTopic("kept", 10, Map.of());
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Revoke(OLD.name()));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.nodes().subList(0, 4).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(10));
+        cluster.acceptLossAtController();
+        cluster.runFor(ofSeconds(20));
+        order(new TenantCommand.PutLogin(SPARE));
+
+        cluster.healAndSettle();
+
+        assertThat(requireNonNull(tenants().named("acme")).logins()).containsExactly(SPARE);
+    }
+
+    /** With all that their nodes have saved of the metadata. */
+    private Runnable backUpControllersNodesWhole() {
+        Runnable rollBack = cluster.backUpControllers();
+        List<Runnable> files = cluster.nodes().subList(0, 3).stream().map(SimulatedNode::backUpMetadataFiles).toList();
+        return () -> {
+            rollBack.run();
+            files.forEach(Runnable::run);
+        };
     }
 
     @ParameterizedTest

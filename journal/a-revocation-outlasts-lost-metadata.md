@@ -1,0 +1,19 @@
+# Bug: a revocation was undone if no node told of it just then
+
+**Seen.** A login was revoked, or a retention raised, and then the controllers went back to a backup. If the nodes had stopped within seconds of the
+change, or were down when the loss was accepted, the password worked again and the old retention deleted messages.
+
+**Cause.** Two timers stood in for knowledge. A node saved its catalog only after 2 s of quiet, or five minutes, and never flushed it. And the
+controller asked only the nodes that were calling when the loss was accepted, for 10 s at most.
+
+**Fix.** A node flushes the tenants and retentions that have changed since its image at the next tick, with a bookmark (`CatalogAmendments`). Until every
+journal is verified, the controller asks each node before registering it, and no journal serves or trims before its nodes are registered. The era records the latest
+version that it has been told of, so a node that knows no more undoes nothing that an operator has done since.
+
+**What no design can keep** is a change of which no disk is left: every node's folder is an old copy too, or all nodes stop before the flush, a fraction of a second after the change.
+
+**Tests.** In `OldCatalogTest`: `aLoginThatWasRevokedJustBefore…`, `soDoesOne…` and `nodesThatWereDown…` fail without the fix. `oneThatKnowsNoMore…` guards against its overreaching.
+
+**Cost.** One small flushed file on each node for a change of tenant or retention, at most three times a second, and one at each start. The image is flushed too. A new field in the era
+and in `Recollection`, and metadata change 53. After an accepted loss, registering takes one more round trip. A node that knows more than all the others did, and returns late, also revokes
+passwords given since the loss.

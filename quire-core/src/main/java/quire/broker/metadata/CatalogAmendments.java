@@ -1,0 +1,65 @@
+package quire.broker.metadata;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import quire.model.Bookmark;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.CatalogImage;
+import quire.model.MalformedException;
+import quire.model.Tenant;
+import quire.model.Topic;
+
+/**
+ * The rows whose logins or retention have changed since a node saved its image of the catalog. If the controllers lose their
+ * disks, nothing else may tell of them.
+ *
+ * @param upTo the image and these rows have every such change up to here
+ */
+record CatalogAmendments(Bookmark upTo, CatalogImage.Rows rows) {
+    static final CatalogAmendments NONE =
+            new CatalogAmendments(Bookmark.NONE, new CatalogImage.Rows(List.of(), List.of(), List.of()));
+
+    CatalogImage.Rows appliedTo(CatalogImage.Rows image) {
+        Set<Long> numbers = rows.topics().stream().map(Topic::number).collect(Collectors.toSet());
+        Set<String> names = rows.tenants().stream().map(Tenant::name).collect(Collectors.toSet());
+        return new CatalogImage.Rows(
+                Stream.concat(image.topics().stream().filter(row -> !numbers.contains(row.number())), rows.topics().stream())
+                        .toList(),
+                Stream.concat(image.tenants().stream().filter(row -> !names.contains(row.name())), rows.tenants().stream())
+                        .toList(),
+                image.routes());
+    }
+
+    byte[] encode(long clusterId) {
+        ByteWriter out = new ByteWriter().int64(clusterId).struct(upTo, Bookmark::write).struct(rows, CatalogImage.Rows::write);
+        return out.int32(checksum(out.toArray())).toArray();
+    }
+
+    /** Takes any bytes. */
+    static CatalogAmendments decode(byte[] bytes, long clusterId) {
+        int length = bytes.length - Integer.BYTES;
+        if (length < 0 || ByteBuffer.wrap(bytes).getInt(length) != checksum(Arrays.copyOf(bytes, length))) {
+            return NONE;
+        }
+        try {
+            ByteReader in = new ByteReader(bytes);
+            return in.int64() == clusterId
+                    ? new CatalogAmendments(in.struct(Bookmark::read), in.struct(CatalogImage.Rows::read))
+                    : NONE;
+        } catch (MalformedException _) {
+            return NONE;
+        }
+    }
+
+    private static int checksum(byte[] bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+}
