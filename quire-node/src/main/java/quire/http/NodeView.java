@@ -63,7 +63,7 @@ public interface NodeView {
 
     GroupStats groups();
 
-    /** A sentence for each event loop that is stuck, and for the group coordinator if it is. */
+    /** A sentence for each event loop that is stuck, and for the group coordinator and the controller if they are. */
     List<String> stalls();
 
     /** By node id. They are all that a node knows of its cluster until one of them has answered. */

@@ -76,12 +76,17 @@ public final class Node implements NodeView {
         this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
         usage.start();
         host.start(voter);
-        stallWatch.start();
+        stallWatch.start(() -> voter().ifPresent(own -> own.giveWayIfStuck(stallWatch.secondsStuck(own.progress()))));
     }
 
     private List<Progress> progress() {
-        return Stream.concat(kafka.progress().stream(), Stream.of(groups.progress()))
+        return Stream.of(kafka.progress().stream(), Stream.of(groups.progress()), voter().map(Voter::progress).stream())
+                .flatMap(threads -> threads)
                 .toList();
+    }
+
+    Optional<Voter> voter() {
+        return Optional.ofNullable(voter);
     }
 
     KafkaServer kafka() {

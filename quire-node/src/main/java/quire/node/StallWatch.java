@@ -23,15 +23,22 @@ final class StallWatch implements AutoCloseable {
     private final Supplier<List<Progress>> threads;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("quire-stall-watch").daemon().factory());
-    private Map<Progress, Integer> secondsAt = Map.of();
+    private volatile Map<Progress, Integer> secondsAt = Map.of();
     private volatile List<String> stuck = List.of();
 
     StallWatch(Supplier<List<Progress>> threads) {
         this.threads = threads;
     }
 
-    void start() {
-        timer.scheduleWithFixedDelay(this::look, 1, 1, TimeUnit.SECONDS);
+    void start(Runnable afterEachLook) {
+        timer.scheduleWithFixedDelay(
+                () -> {
+                    look();
+                    afterEachLook.run();
+                },
+                1,
+                1,
+                TimeUnit.SECONDS);
     }
 
     /** A sentence for each thread that is stuck. Any thread may ask. */
@@ -39,6 +46,11 @@ final class StallWatch implements AutoCloseable {
         return stuck.stream()
                 .map(thread -> "the %s has been stuck for over %d s".formatted(thread, STUCK_AFTER_SECONDS))
                 .toList();
+    }
+
+    /** For how many looks the thread has been where it is. */
+    int secondsStuck(Progress thread) {
+        return secondsAt.getOrDefault(thread, 0);
     }
 
     /** Once a second. */

@@ -1,5 +1,11 @@
 package quire.node;
 
+import quire.broker.ServingState;
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -74,6 +80,43 @@ class NodeTest {
         }
     }
 
+    @Test
+    void aControllerWhoseThreadIsStuckSaysSoAndHandsOver(@TempDir Path data) throws Exception {
+        List<Address> addresses = freeAddresses().limit(3).toList();
+        var controllers = NodeConfig.parseControllers(IntStream.range(0, 3)
+                .mapToObj(i -> "%d@%s:%d".formatted(i + 1, HOST, addresses.get(i).port()))
+                .collect(Collectors.joining(",")));
+        List<Node> nodes = new ArrayList<>();
+        var release = new CompletableFuture<Void>();
+        try {
+            for (int id = 1; id <= 3; id++) {
+                nodes.add(Node.start(
+                        new NodeConfig(id, data.resolve("" + id), addresses.get(id - 1), controllers, Settings.DEFAULTS)));
+            }
+            await(() -> nodes.stream().allMatch(node -> node.broker().servingState() == ServingState.SERVING));
+            int active = nodes.getFirst().broker().controllerId();
+            Node stuck = nodes.get(active - 1);
+            Node other = nodes.get(active % 3);
+
+            stuck.voter().orElseThrow().submit(_ -> release.join());
+
+            await(() -> other.broker().controllerId() != active && other.broker().sync().join());
+            await(() -> stuck.stalls().contains("the controller has been stuck for over 5 s"));
+            release.complete(null);
+            awaitStalls(stuck, 0);
+        } finally {
+            release.complete(null);
+            nodes.parallelStream().forEach(Node::stop);
+        }
+    }
+
+    private static void await(BooleanSupplier condition) throws InterruptedException {
+        for (int tries = 0; !condition.getAsBoolean(); tries++) {
+            assertThat(tries).as("looks").isLessThan(900);
+            Thread.sleep(50);
+        }
+    }
+
     private static void awaitStalls(Node node, int count) throws InterruptedException {
         for (int tries = 0; node.stalls().size() != count; tries++) {
             assertThat(tries).as("looks at %s", node.stalls()).isLessThan(1200);
@@ -94,13 +137,15 @@ class NodeTest {
         }
     }
 
-    /** Below the ports that the system hands out by itself. */
     private static Address freeAddress() {
+        return freeAddresses().findFirst().orElseThrow();
+    }
+
+    /** Below the ports that the system hands out by itself. */
+    private static Stream<Address> freeAddresses() {
         return IntStream.iterate(22_000 + 4 * (int) (ProcessHandle.current().pid() % 200), port -> port + 4)
                 .mapToObj(port -> new Address(HOST, port))
-                .filter(NodeTest::isFree)
-                .findFirst()
-                .orElseThrow();
+                .filter(NodeTest::isFree);
     }
 
     private static boolean isFree(Address address) {
