@@ -18,11 +18,9 @@ A commit takes 1 MiB of all this. At first the era began with the first, and a c
 Now the era begins with the last. The earlier ones are made in a tenure of their own, so the nodes go on objecting, and a successor asks them again. The operator may have to accept the loss once more.
 
 **Not taken.** Locking every login and stopping retention until an operator confirms needs no witness. But it shuts out all tenants and fills
-the disks after every loss, to cover a change of the last seconds. So that case stays, as a known issue: nodes save their catalogs 2 s after the
-last change, and the controllers confirm a change without waiting for that.
+the disks after every loss, to cover a change of the last seconds. [Nodes flush such changes at once instead](a-revocation-outlasts-lost-metadata.md).
 
-**No bug.** A node that hears no controller goes on accepting a revoked login. It can't tell that from there being no controller at all, when
-nothing can have been revoked and its journals must keep serving.
+**Open.** A node that hears no controller [goes on accepting a revoked login](a-revocation-that-a-node-cannot-hear.md).
 
 **Tests.** `OldCatalogTest`.
 

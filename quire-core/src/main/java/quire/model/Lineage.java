@@ -25,7 +25,10 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
      */
     public record Era(int number, long term, List<Integer> forkedJournals, long recalledVersion) {
         void write(ByteWriter out) {
-            out.int32(number).int64(term).list(forkedJournals, (journal, o) -> o.int32(journal)).int64(recalledVersion);
+            out.int32(number)
+                    .int64(term)
+                    .list(forkedJournals, (journal, o) -> o.int32(journal))
+                    .int64(recalledVersion);
         }
 
         static Era read(ByteReader in) {

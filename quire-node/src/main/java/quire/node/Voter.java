@@ -1,7 +1,5 @@
 package quire.node;
 
-import quire.kafka.Progress;
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -11,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import quire.controller.ControllerConfig;
 import quire.controller.commit.Quorum;
 import quire.controller.history.IdFloors;
 import quire.controller.placement.PoolLayout;
+import quire.kafka.Progress;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.quorum.QuorumConfig;
@@ -63,7 +63,8 @@ final class Voter implements Quorum.Listener {
                 1000L * settings.get(Settings.REBUILD_GRACE_SECONDS));
         controller.complete(new Controller(
                 rules, quorum, network, guarded, new IdFloors(System::currentTimeMillis, new SecureRandom())));
-        thread.scheduleWithFixedDelay(() -> step(() -> fuse.run(controller.join()::tick)), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(
+                () -> step(() -> fuse.run(controller.join()::tick)), 0, Ticks.MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void step(Runnable task) {

@@ -1,11 +1,5 @@
 package quire.node;
 
-import quire.broker.ServingState;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.function.BooleanSupplier;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,10 +11,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quire.broker.ServingState;
 import quire.model.Address;
 
 class NodeTest {
@@ -84,14 +84,15 @@ class NodeTest {
     void aControllerWhoseThreadIsStuckSaysSoAndHandsOver(@TempDir Path data) throws Exception {
         List<Address> addresses = freeAddresses().limit(3).toList();
         var controllers = NodeConfig.parseControllers(IntStream.range(0, 3)
-                .mapToObj(i -> "%d@%s:%d".formatted(i + 1, HOST, addresses.get(i).port()))
+                .mapToObj(
+                        i -> "%d@%s:%d".formatted(i + 1, HOST, addresses.get(i).port()))
                 .collect(Collectors.joining(",")));
         List<Node> nodes = new ArrayList<>();
         var release = new CompletableFuture<Void>();
         try {
             for (int id = 1; id <= 3; id++) {
-                nodes.add(Node.start(
-                        new NodeConfig(id, data.resolve("" + id), addresses.get(id - 1), controllers, Settings.DEFAULTS)));
+                nodes.add(Node.start(new NodeConfig(
+                        id, data.resolve("" + id), addresses.get(id - 1), controllers, Settings.DEFAULTS)));
             }
             await(() -> nodes.stream().allMatch(node -> node.broker().servingState() == ServingState.SERVING));
             int active = nodes.getFirst().broker().controllerId();
@@ -100,7 +101,8 @@ class NodeTest {
 
             stuck.voter().orElseThrow().submit(_ -> release.join());
 
-            await(() -> other.broker().controllerId() != active && other.broker().sync().join());
+            await(() -> other.broker().controllerId() != active
+                    && other.broker().sync().join());
             await(() -> stuck.stalls().contains("the controller has been stuck for over 5 s"));
             release.complete(null);
             awaitStalls(stuck, 0);

@@ -29,15 +29,20 @@ record CatalogAmendments(Bookmark upTo, CatalogImage.Rows rows) {
         Set<Long> numbers = rows.topics().stream().map(Topic::number).collect(Collectors.toSet());
         Set<String> names = rows.tenants().stream().map(Tenant::name).collect(Collectors.toSet());
         return new CatalogImage.Rows(
-                Stream.concat(image.topics().stream().filter(row -> !numbers.contains(row.number())), rows.topics().stream())
+                Stream.concat(
+                                image.topics().stream().filter(row -> !numbers.contains(row.number())),
+                                rows.topics().stream())
                         .toList(),
-                Stream.concat(image.tenants().stream().filter(row -> !names.contains(row.name())), rows.tenants().stream())
+                Stream.concat(
+                                image.tenants().stream().filter(row -> !names.contains(row.name())),
+                                rows.tenants().stream())
                         .toList(),
                 image.routes());
     }
 
     byte[] encode(long clusterId) {
-        ByteWriter out = new ByteWriter().int64(clusterId).struct(upTo, Bookmark::write).struct(rows, CatalogImage.Rows::write);
+        ByteWriter out =
+                new ByteWriter().int64(clusterId).struct(upTo, Bookmark::write).struct(rows, CatalogImage.Rows::write);
         return out.int32(checksum(out.toArray())).toArray();
     }
 

@@ -1,9 +1,6 @@
 package quire.controller.history;
 
 import java.util.ArrayList;
-import quire.model.Lineage;
-import quire.model.JournalRow;
-import quire.model.ClusterState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +16,10 @@ import quire.model.ByteWriter;
 import quire.model.Catalog;
 import quire.model.CatalogImage;
 import quire.model.Change;
+import quire.model.ClusterState;
 import quire.model.ForgottenTopics;
+import quire.model.JournalRow;
+import quire.model.Lineage;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.Quota;
@@ -103,7 +103,9 @@ public final class CatalogRescue {
             return;
         }
         if (++ticksWaited >= PATIENCE_TICKS) {
-            LOG.warn("Nodes {} haven't said what they knew of revoked logins and raised retention, and will be asked when they call", awaited);
+            LOG.warn(
+                    "Nodes {} haven't said what they knew of revoked logins and raised retention, and will be asked when they call",
+                    awaited);
             awaited.clear();
         } else if (ticksWaited % ASK_TICKS == 0) {
             awaited.forEach(node -> network.send(node, new ControlMessage.Recall(digests)));
@@ -130,14 +132,16 @@ public final class CatalogRescue {
 
     private void takeFrom(ControlMessage.Recollection answer, boolean isEraDue) {
         boolean isOfTheLostHistory = !state.includes(answer.upTo());
-        // Since the era began, an operator may have changed these rows again, so nothing is taken from the same version twice.
+        // Since the era began, an operator may have changed these rows again, so nothing is taken from the same version
+        // twice.
         Lineage.Era era = state.lineage().era();
         boolean isNews = isOfTheLostHistory
                 && answer.upTo().era() < era.number()
                 && answer.upTo().version() > Math.max(recalledVersion, era.recalledVersion());
         if (isEraDue || isNews) {
             CatalogImage.Rows rows = answer.rows();
-            recalledVersion = Math.max(recalledVersion, isOfTheLostHistory ? answer.upTo().version() : 0);
+            recalledVersion =
+                    Math.max(recalledVersion, isOfTheLostHistory ? answer.upTo().version() : 0);
             rows.topics().forEach(this::takeFrom);
             // The default cap first, since the others are compared with it.
             rows.tenants().stream()

@@ -153,8 +153,8 @@ public final class HistoryGuard {
                 state.version(),
                 era);
         pending.add(beginTenure());
-        pending.add(new Change.BeginEra(
-                new Lineage.Era(era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked, recalledVersion)));
+        pending.add(new Change.BeginEra(new Lineage.Era(
+                era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked, recalledVersion)));
         pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         for (JournalRow row : pending.journals()) {
             // Whoever is left out of a forked journal's set copies it afresh.

@@ -1,8 +1,8 @@
 package quire.controller.membership;
 
-import java.util.function.Predicate;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import quire.controller.commit.PendingCommit;
 import quire.controller.history.HistoryGuard;
 import quire.controller.history.NodeHello;

@@ -143,7 +143,8 @@ class OldCatalogTest {
     @Test
     void soDoesOneThatWasRevokedWhileTheCatalogKeptChanging() {
         order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
-        SimulatedPartition orders = cluster.createTopic("orders", 1, Map.of(Topic.RETENTION_MS, "20000")).getFirst();
+        SimulatedPartition orders = cluster.createTopic("orders", 1, Map.of(Topic.RETENTION_MS, "20000"))
+                .getFirst();
         Runnable rollBack = cluster.backUpControllers();
         cluster.runFor(ofSeconds(5));
         order(new TenantCommand.Revoke(OLD.name()));
@@ -211,7 +212,9 @@ class OldCatalogTest {
     /** With all that their nodes have saved of the metadata. */
     private Runnable backUpControllersNodesWhole() {
         Runnable rollBack = cluster.backUpControllers();
-        List<Runnable> files = cluster.nodes().subList(0, 3).stream().map(SimulatedNode::backUpMetadataFiles).toList();
+        List<Runnable> files = cluster.nodes().subList(0, 3).stream()
+                .map(SimulatedNode::backUpMetadataFiles)
+                .toList();
         return () -> {
             rollBack.run();
             files.forEach(Runnable::run);
