@@ -7,6 +7,9 @@ its followers goes on serving them, since the controller has no replica left to 
 
 **Why it stays.** Those nodes see exactly what they would if the controllers had stopped, and then healthy journals must go on serving. In both cases
 they get the same messages, so they must do the same, and one of the two promises has to give. A lease on logins would turn every lost quorum into an outage of all tenants.
-To be sure of a revocation while `quire status` shows nodes out of reach, stop those nodes.
 
-**Tests.** `UnheardRevocationTest` has both cases. The second is expected to fail.
+**What was fixed.** The command said "Revoked" and exited 0 all the same. Now it asks every node for its version of the metadata, and fails, naming the nodes, if
+no in-sync member of some journal has the change (`StrayNodes`). That costs a survey for each such command: 3 s while a node is frozen and not yet fenced. It also fails if those nodes are
+merely off, which it can't tell.
+
+**Tests.** `UnheardRevocationTest` has both cases. The second is expected to fail. `StrayNodesTest` and `UnheardRevocationCommandTest` have the command.

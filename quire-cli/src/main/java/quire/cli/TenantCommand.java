@@ -45,6 +45,15 @@ final class TenantCommand {
 
         abstract void run(TenantClient tenants) throws IOException;
 
+        /** For a change that is to shut somebody out. */
+        static void requireInForce(TenantClient tenants) throws IOException {
+            List<Integer> strays = tenants.strayNodes();
+            if (!strays.isEmpty()) {
+                throw new CommandFailure("the change is saved, but nodes " + strays
+                        + " may not have heard, and may go on serving the old login; stop them or mend their links");
+            }
+        }
+
         @Override
         public Integer call() {
             return api.call(node -> {
@@ -150,6 +159,7 @@ final class TenantCommand {
             String secret = password.get();
             tenants.putLogin(login, Verifier.of(secret));
             password.print(login, secret, output);
+            requireInForce(tenants);
         }
     }
 
@@ -164,6 +174,7 @@ final class TenantCommand {
         @Override
         void run(TenantClient tenants) throws IOException {
             tenants.revoke(login);
+            requireInForce(tenants);
             output.print(Map.of("revoked", login), () -> "Revoked " + login + ".");
         }
     }
@@ -205,6 +216,7 @@ final class TenantCommand {
         @Override
         void run(TenantClient tenants) throws IOException {
             tenants.delete(name, withTopics);
+            requireInForce(tenants);
             output.print(Map.of("deleted", name), () -> "Deleted tenant " + name + ".");
         }
     }

@@ -21,6 +21,7 @@ final class TenantSuspensionCommands {
         @Override
         void run(TenantClient tenants) throws IOException {
             tenants.setSuspended(name, true);
+            requireInForce(tenants);
             output.print(Map.of("suspended", name), () -> "Suspended tenant " + name + ".");
         }
     }

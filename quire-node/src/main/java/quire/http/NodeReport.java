@@ -27,8 +27,20 @@ public record NodeReport(
         List<String> warnings,
         BrokerStatus engine,
         @Nullable QuorumStatus quorum,
-        StoreStats storage) {
+        StoreStats storage,
+        long metadataVersion) {
     private static final int STUCK_AFTER_SECONDS = 5;
+
+    NodeReport(
+            int id,
+            long uptimeMillis,
+            List<String> notReady,
+            List<String> warnings,
+            BrokerStatus engine,
+            @Nullable QuorumStatus quorum,
+            StoreStats storage) {
+        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0);
+    }
 
     /** Fails with an {@link ApiException} if the engine thread is stuck. */
     static CompletableFuture<NodeReport> of(NodeView node) {
@@ -57,7 +69,15 @@ public record NodeReport(
                     .forEach(reasons::add);
         }
         long uptime = ManagementFactory.getRuntimeMXBean().getUptime();
-        return new NodeReport(node.broker().nodeId(), uptime, reasons, warnings, engine, quorum, node.storage());
+        return new NodeReport(
+                node.broker().nodeId(),
+                uptime,
+                reasons,
+                warnings,
+                engine,
+                quorum,
+                node.storage(),
+                node.broker().cluster().version());
     }
 
     boolean mayVote() {

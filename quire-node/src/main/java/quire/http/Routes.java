@@ -34,6 +34,7 @@ final class Routes {
             case "GET /api/node" -> slowly(() -> Response.json(report()));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
+            case "GET /api/stray-nodes" -> slowly(() -> Response.json(StrayNodes.find(node)));
             case "GET /api/search" ->
                 slowly(() -> Response.json(new Lookup(node, request.pass()).search(request.text("q"))));
             case "GET /api/topic" ->

@@ -41,6 +41,11 @@ public record TenantClient(ApiClient node) {
         node.call("POST", "api/login/revoke?name=" + escape(login));
     }
 
+    /** Those that may not have heard of a change to a login, and be serving partitions all the same. */
+    public List<Integer> strayNodes() throws IOException {
+        return List.of(Json.read(node.call("GET", "api/stray-nodes"), Integer[].class));
+    }
+
     public void delete(String tenant, boolean withTopics) throws IOException {
         node.call("POST", "api/tenant/delete?name=" + escape(tenant) + (withTopics ? "&with-topics" : ""));
     }

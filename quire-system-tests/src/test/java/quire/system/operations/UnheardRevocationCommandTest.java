@@ -1,0 +1,33 @@
+package quire.system.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.NodeProcess;
+import quire.system.Processes.Result;
+import quire.system.TestCluster;
+
+class UnheardRevocationCommandTest {
+    @RegisterExtension
+    final TestCluster cluster = TestCluster.ofNodes(6).javaOptions("-Xmx256m");
+
+    @Test
+    void shuttingATenantOutFailsWhileAWholeJournalMayNotHaveHeard() {
+        cluster.controllerNodes()
+                .forEach(node -> cluster.quire("decommission", "" + node.id()).checked());
+        cluster.createTopic("acme.orders", 1);
+        cluster.quire("health", "--wait").checked();
+        List<NodeProcess> replicas = cluster.replicasOf("acme.orders", 0);
+
+        replicas.forEach(NodeProcess::pause);
+        Result unheard = cluster.quire("tenant", "suspend", "acme");
+        replicas.forEach(NodeProcess::resume);
+
+        assertThat(unheard.exitCode()).isEqualTo(1);
+        assertThat(unheard.err()).contains("the change is saved, but nodes [", "may not have heard");
+        cluster.quire("health", "--wait").checked();
+        cluster.quire("tenant", "suspend", "acme").checked();
+    }
+}
