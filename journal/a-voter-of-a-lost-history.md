@@ -17,3 +17,7 @@ gave up their logs. So a voter whose last entry is from a term that a working ma
 
 **Cost.** 24 bytes for each command and snapshot, and version 3 of the quorum's port. Earlier files are still read, but earlier versions can't
 read the new ones. Accepting a loss takes one more election, a second or two.
+
+**What is left, and why it is no bug.** If both histories end in the same term, the lost one is longer, and an election comes before the next command, the returning voter wins. One of the two
+histories must go in any case, and nothing goes unasked: the others only set their files aside, their nodes object to the metadata, and the controller halts for an operator. Once a loss is accepted the terms have jumped, and it can't
+happen. That is by reading.
