@@ -3,6 +3,7 @@ package quire.system.checker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import quire.system.history.Event.CpuWait;
 import quire.system.history.Event.EmptyRead;
 import quire.system.history.Event.Fault;
 import quire.system.history.Event.Finished;
+import quire.system.history.Event.InfersDelivery;
 import quire.system.history.Event.KeepsQuorum;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
@@ -58,14 +60,17 @@ public final class Checker {
         summarise();
         var stalls = new StallCheck(all, report);
         var moves = new MoveCoverage();
+        Set<String> inferringDelivery = all.of(InfersDelivery.class).stream().map(InfersDelivery::writer).collect(Collectors.toSet());
         byPartition.forEach((partition, events) -> {
             TopicCreated topic = topics.get(partition.substring(0, partition.lastIndexOf('-')));
             if (topic == null) {
                 report.violation(Promise.HISTORY_IS_COMPLETE, 0, "no record of the creation of " + partition);
                 return;
             }
-            var log = new MessageCheck(events, report).run();
-            new OffsetCheck(events, log, topic, report).run();
+            var messages = new MessageCheck(events, report);
+            var offsets = new OffsetCheck(events, messages.run(), topic, report);
+            offsets.run();
+            offsets.checkThoseWithoutOffsets(messages.acknowledgedWithoutOffsets(), inferringDelivery);
             LeaderCheck.run(events, report);
             GroupCheck.run(events, report);
             new PieceCheck(events, topic, all.of(Fault.class), report).run();
@@ -90,10 +95,11 @@ public final class Checker {
         if (acknowledged == 0 || all.of(Finished.class).isEmpty()) {
             report.violation(Promise.HISTORY_IS_COMPLETE, 0, "nothing was acknowledged, or the recorder didn't finish");
         }
-        report.note("%,d partitions; %,d writes acknowledged; the others: %s"
+        report.note("%,d partitions; %,d writes acknowledged, %,d without an offset; the others: %s"
                 .formatted(
                         byPartition.size(),
                         acknowledged,
+                        writes.stream().filter(write -> write.acknowledged() && write.offset() < 0).count(),
                         writes.stream()
                                 .filter(write -> !write.acknowledged())
                                 .collect(Collectors.groupingBy(Write::error, TreeMap::new, Collectors.counting()))));
@@ -137,6 +143,7 @@ public final class Checker {
             case TopicCreated _,
                     Writer _,
                     KeepsQuorum _,
+                    InfersDelivery _,
                     CpuWait _,
                     MovesExpected _,
                     MoveStruck _,

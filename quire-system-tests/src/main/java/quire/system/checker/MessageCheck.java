@@ -34,6 +34,7 @@ final class MessageCheck {
     private final Map<Write, Long> offsets = new HashMap<>();
     private final NavigableMap<Long, Write> log = new TreeMap<>();
     private final Set<Long> finallyRead = new HashSet<>();
+    private final Map<Write, Long> withoutOffsets = new HashMap<>();
 
     MessageCheck(Events events, Report report) {
         this.events = events;
@@ -54,6 +55,11 @@ final class MessageCheck {
         checkEachWritersOrder();
         checkSurvival();
         return log;
+    }
+
+    /** After {@link #run}: where each was read, or else the lowest offset that it can have had. */
+    Map<Write, Long> acknowledgedWithoutOffsets() {
+        return withoutOffsets;
     }
 
     private void checkRead(Read read) {
@@ -127,7 +133,8 @@ final class MessageCheck {
 
     /**
      * A producer may learn that a message is stored, but not where. If nobody has read it, it must fit a removed offset
-     * at which nothing else was seen, between the writer's messages before and after it.
+     * at which nothing else was seen, after all that was acknowledged before it was sent, and between the writer's
+     * messages before and after it.
      */
     private void checkThoseWithoutOffsets(long start) {
         Map<String, Long> previous = new HashMap<>();
@@ -137,6 +144,8 @@ final class MessageCheck {
                 .filter(Write::acknowledged)
                 .sorted(Comparator.comparingLong(Write::sequence))
                 .toList();
+        var end = new Floor();
+        acknowledged.forEach(write -> end.learn(write.at(), offsets.getOrDefault(write, -1L) + 1));
         for (Write write : acknowledged) {
             long before = previous.getOrDefault(write.writer(), -1L);
             Long known = offsets.get(write);
@@ -147,14 +156,18 @@ final class MessageCheck {
                             Promise.NOTHING_LOST, unread.at(), "no offset before " + write + " can hold " + unread);
                 }
                 previous.put(write.writer(), known);
+                if (write.offset() < 0) {
+                    withoutOffsets.put(write, known);
+                }
                 continue;
             }
-            long free = before + 1;
+            long free = Math.max(before + 1, end.before(write.askedAt()));
             while (log.containsKey(free) || taken.contains(free)) {
                 free++;
             }
             if (free < start) {
                 taken.add(free);
+                withoutOffsets.put(write, free);
                 previous.put(write.writer(), free);
                 lastUnread.put(write.writer(), write);
             } else {

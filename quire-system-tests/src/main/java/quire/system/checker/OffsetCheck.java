@@ -1,7 +1,10 @@
 package quire.system.checker;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import quire.system.history.Event;
 import quire.system.history.Event.EmptyRead;
@@ -35,11 +38,17 @@ final class OffsetCheck {
     }
 
     void run() {
-        List<Write> acknowledged = events.of(Write.class).stream()
+        Map<Write, Long> acknowledged = new LinkedHashMap<>();
+        events.of(Write.class).stream()
                 .filter(write -> write.acknowledged() && write.offset() >= 0)
-                .toList();
+                .forEach(write -> acknowledged.put(write, write.offset()));
+        log.forEach((offset, write) -> {
+            if (write.acknowledged() && write.offset() < 0) {
+                acknowledged.put(write, offset);
+            }
+        });
         end.learn(topic.at(), 0);
-        acknowledged.forEach(write -> end.learn(write.at(), write.offset() + 1));
+        acknowledged.forEach((write, offset) -> end.learn(write.at(), offset + 1));
         events.of(Read.class)
                 .forEach(read -> end.learn(read.at(), read.messages().getLast().offset() + 1));
         events.of(LatestOffset.class).forEach(answer -> end.learn(answer.at(), answer.offset()));
@@ -58,9 +67,7 @@ final class OffsetCheck {
             }
         }
         checkOffsetsForTimes();
-        for (Write write : acknowledged) {
-            reaches(end, write.askedAt(), write.offset(), Promise.WRITES_IN_ORDER, write);
-        }
+        acknowledged.forEach((write, offset) -> reaches(end, write.askedAt(), offset, Promise.WRITES_IN_ORDER, write));
         for (LatestOffset answer : events.of(LatestOffset.class)) {
             reaches(end, answer.askedAt(), answer.offset(), Promise.LATEST_OFFSET_IS_CURRENT, answer);
         }
@@ -70,6 +77,33 @@ final class OffsetCheck {
                 report.violation(Promise.KEPT_UNTIL_EXPIRED, answer.at(), answer + " in " + topic);
             }
         }
+    }
+
+    /**
+     * After {@link #run}. A leader can find the offset of any message that it still has. So the start of a batch
+     * must have been deleted by the time that it is acknowledged without one, unless its producer inferred its delivery.
+     */
+    void checkThoseWithoutOffsets(Map<Write, Long> offsets, Set<String> inferringDelivery) {
+        List<Write> deleted = offsets.keySet().stream().filter(write -> mayHaveExpired(offsets.get(write), write.at())).toList();
+        offsets.forEach((write, offset) -> {
+            if (deleted.stream().noneMatch(first -> mayShareABatch(first, write))
+                    && !(inferringDelivery.contains(write.writer()) && mayHaveBeenOvertaken(write))) {
+                report.violation(
+                        Promise.ACKNOWLEDGED_WITH_ITS_OFFSET, write.at(), write + " was still at offset " + offset);
+            }
+        });
+    }
+
+    private static boolean mayShareABatch(Write first, Write write) {
+        return first.writer().equals(write.writer()) && first.sequence() <= write.sequence() && write.askedAt() <= first.at();
+    }
+
+    private boolean mayHaveBeenOvertaken(Write write) {
+        return events.of(Write.class).stream()
+                .anyMatch(later -> later.writer().equals(write.writer())
+                        && later.sequence() > write.sequence()
+                        && later.offset() >= 0
+                        && later.askedAt() < write.at());
     }
 
     /** An offset that is known not to be past the end can be out of range only by having expired, and for good. */

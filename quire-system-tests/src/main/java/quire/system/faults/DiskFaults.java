@@ -98,6 +98,29 @@ final class DiskFaults {
         strike.cluster.startStopped();
     }
 
+    /** No read from its store succeeds, first while it runs and then while it tries to start. */
+    static void passingReadErrors(Strike strike) throws IOException {
+        strike.testbed.flushHook().failReads(strike.victim);
+        Await.sleep(Strike.BEYOND_THE_LIMIT);
+        strike.victim.kill();
+        strike.victim.start();
+        Await.sleep(Strike.BEYOND_THE_LIMIT);
+        strike.testbed.flushHook().restore(strike.victim);
+        strike.victim.kill();
+        strike.victim.start();
+    }
+
+    /** Every copy seems damaged at once, so a node that gives up what it can't read loses it for good. */
+    static void passingReadErrorsEverywhere(Strike strike) throws IOException {
+        for (NodeProcess node : strike.cluster.nodes()) {
+            strike.testbed.flushHook().failReads(node);
+        }
+        Await.sleep(Strike.BEYOND_THE_LIMIT);
+        for (NodeProcess node : strike.cluster.nodes()) {
+            strike.testbed.flushHook().restore(node);
+        }
+    }
+
     static void powerCut(Strike strike) {
         cutPower(strike, List.of(strike.victim));
         strike.outlast();

@@ -70,7 +70,9 @@ enum FaultKind {
     PEER_PORT_CUT(Limit.SINGLE, NetworkFaults::peerPortCut, NETWORK),
     CONTROLLER_PORT_CUT(Limit.SINGLE, NetworkFaults::controllerPortCut, NETWORK),
     UNDIALLABLE(Limit.SINGLE, NetworkFaults::undiallable, NETWORK),
-    UNDIALLABLE_NEWCOMER(Limit.SINGLE, Operations::undiallableNewcomer, NETWORK);
+    UNDIALLABLE_NEWCOMER(Limit.SINGLE, Operations::undiallableNewcomer, NETWORK),
+    READ_ERRORS(Limit.SINGLE, DiskFaults::passingReadErrors, FLUSH_HOOK),
+    READ_ERRORS_EVERYWHERE(Limit.QUORUM_LOST, DiskFaults::passingReadErrorsEverywhere, FLUSH_HOOK);
 
     /** Which limit applies: 10 s from the fault's start, or 60 s from its end. */
     enum Limit {

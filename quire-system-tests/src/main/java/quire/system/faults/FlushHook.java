@@ -11,7 +11,7 @@ import java.util.Objects;
 import quire.system.NodeProcess;
 import quire.system.Processes;
 
-/** Makes a node's flushes slow, or fail, through a small preloaded library: see flush-hook.c. */
+/** Makes a node's flushes slow or fail, or its reads fail, through a small preloaded library: see flush-hook.c. */
 final class FlushHook {
     private final Path directory;
     private final Path library;
@@ -29,7 +29,7 @@ final class FlushHook {
 
     /** The command prefix that installs the hook in a node. */
     List<String> wrapper(int node) {
-        return List.of("env", "LD_PRELOAD=" + library, "FLUSH_HOOK_FILE=" + orders(node));
+        return List.of("env", "LD_PRELOAD=" + library, "FLUSH_HOOK_FILE=" + orders(node), "READ_HOOK_FILE=" + readOrders(node));
     }
 
     void delay(NodeProcess node, Duration eachFlush) throws IOException {
@@ -40,8 +40,17 @@ final class FlushHook {
         Files.writeString(orders(node.id()), "-1");
     }
 
+    void failReads(NodeProcess node) throws IOException {
+        Files.writeString(readOrders(node.id()), "");
+    }
+
     void restore(NodeProcess node) throws IOException {
+        Files.deleteIfExists(readOrders(node.id()));
         Files.deleteIfExists(orders(node.id()));
+    }
+
+    private Path readOrders(int node) {
+        return directory.resolve("read-orders-" + node);
     }
 
     private Path orders(int node) {

@@ -23,6 +23,9 @@ public sealed interface Event {
     /** No fault takes a quorum from this writer's partitions, whatever it does to others. */
     record KeepsQuorum(String writer) implements Event {}
 
+    /** This writer takes a batch's success for that of those before it, whose offsets it then never learns. */
+    record InfersDelivery(String writer) implements Event {}
+
     /**
      * A message and its fate.
      *

@@ -19,6 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 import quire.system.Await;
 import quire.system.Processes;
+import quire.system.history.Event.InfersDelivery;
 import quire.system.history.Event.Write;
 import quire.system.history.Event.Writer;
 
@@ -50,6 +51,7 @@ public final class LibrdkafkaWriter implements AutoCloseable {
         this.session = session;
         name = writer.name();
         session.history.add(writer);
+        session.history.add(new InfersDelivery(name));
         List<String> command = new ArrayList<>(wrapper);
         command.addAll(List.of(PYTHON, "-c", script(), "bootstrap.servers=" + session.bootstrap, "client.id=" + name));
         command.addAll(settings);

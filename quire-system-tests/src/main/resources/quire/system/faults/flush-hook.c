@@ -1,10 +1,12 @@
 // Preloaded into a node. While the file named by FLUSH_HOOK_FILE holds a number, each flush is delayed by that many
 // milliseconds, or fails with EIO if it is negative. Removing the file releases the flushes that are waiting.
+// While the file named by READ_HOOK_FILE exists, positioned reads from the node's store fail with EIO.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 enum { STEP_MILLIS = 20 };
@@ -33,3 +35,19 @@ static int flush(const char *name, int descriptor) {
 int fsync(int descriptor) { return flush("fsync", descriptor); }
 
 int fdatasync(int descriptor) { return flush("fdatasync", descriptor); }
+
+static int is_in_store(int descriptor) {
+  char link[64], path[4096] = {0};
+  snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+  return readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data/store/") != NULL;
+}
+
+ssize_t pread64(int descriptor, void *into, size_t count, off64_t position) {
+  if (access(getenv("READ_HOOK_FILE"), F_OK) == 0 && is_in_store(descriptor)) {
+    errno = EIO;
+    return -1;
+  }
+  static ssize_t (*real)(int, void *, size_t, off64_t);
+  if (real == NULL) real = dlsym(RTLD_NEXT, "pread64");
+  return real(descriptor, into, count, position);
+}

@@ -17,6 +17,7 @@ import quire.system.history.Event.CommittedOffset;
 import quire.system.history.Event.CpuWait;
 import quire.system.history.Event.Fault;
 import quire.system.history.Event.Finished;
+import quire.system.history.Event.InfersDelivery;
 import quire.system.history.Event.KeepsQuorum;
 import quire.system.history.Event.LatestOffset;
 import quire.system.history.Event.LeaderSeen;
@@ -297,12 +298,60 @@ class CheckerTest {
         add(acknowledged("bob", 0, 14, 15, -1));
         assertBroken(NOTHING_LOST);
         finalLogGains(message(2, "bob", 0));
-        assertBroken();
+        assertBroken(ACKNOWLEDGED_WITH_ITS_OFFSET);
     }
 
     @Test
-    void orHaveBeenAtARemovedOffsetThatHeldNothingElse() {
+    void librdkafkaMayLearnOfOneFromItsSuccessor() {
+        add(acknowledged("bob", 0, 14, 17, -1), acknowledged("bob", 1, 15, 17, 3));
+        finalLogGains(message(2, "bob", 0), message(3, "bob", 1));
+        assertBroken(ACKNOWLEDGED_WITH_ITS_OFFSET);
+        add(new InfersDelivery("bob"));
+        assertBroken();
+        add(acknowledged("bob", 2, 18, 19, -1), acknowledged("bob", 3, 20, 21, 5));
+        finalLogGains(message(4, "bob", 2), message(5, "bob", 3));
+        assertBroken(ACKNOWLEDGED_WITH_ITS_OFFSET);
+    }
+
+    @Test
+    void oneWithoutAnOffsetIsInOrderAndCountsForTheLatestOffset() {
+        add(new InfersDelivery("bob"), acknowledged("bob", 0, 14, 17, -1), acknowledged("bob", 1, 15, 19, 4));
+        add(acknowledged("cat", 0, 18, 19, 2));
+        finalLogGains(message(2, "cat", 0), message(3, "bob", 0), message(4, "bob", 1));
+        add(new LatestOffset(at(18), at(18), "probe", ORDERS, 3));
+        assertBroken(WRITES_IN_ORDER, LATEST_OFFSET_IS_CURRENT);
+    }
+
+    @Test
+    void aLaterDeletionExplainsNoMissingOffset() {
         add(acknowledged("bob", 0, 14, 15, -1), acknowledged("bob", 1, 16, 17, 3));
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 3, true), new StartOffset(at(22), at(23), "probe", ORDERS, 3));
+        finalLog = List.of(message(3, "bob", 1));
+        assertBroken(ACKNOWLEDGED_WITH_ITS_OFFSET);
+    }
+
+    @Test
+    void aDeletionMayCutABatchInTwo() {
+        add(acknowledged("bob", 0, 14, 25, -1), acknowledged("bob", 1, 14, 25, -1));
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 3, true), new StartOffset(at(22), at(23), "probe", ORDERS, 3));
+        finalLog = List.of(message(3, "bob", 1));
+        assertBroken();
+        add(acknowledged("bob", 2, 26, 27, -1));
+        finalLogGains(message(4, "bob", 2));
+        assertBroken(ACKNOWLEDGED_WITH_ITS_OFFSET);
+    }
+
+    @Test
+    void anUnreadMessageCannotLieBeforeOneThatWasAcknowledgedEarlier() {
+        add(acknowledged("cat", 0, 12, 13, 3), acknowledged("bob", 0, 14, 25, -1));
+        add(new RecordsDeleted(at(20), at(21), ORDERS, 3, true), new StartOffset(at(22), at(23), "probe", ORDERS, 3));
+        finalLog = List.of(message(3, "cat", 0));
+        assertBroken(NOTHING_LOST);
+    }
+
+    @Test
+    void oneWithoutAnOffsetMayHaveBeenAtARemovedOffsetThatHeldNothingElse() {
+        add(acknowledged("bob", 0, 14, 25, -1), acknowledged("bob", 1, 16, 17, 3));
         add(new RecordsDeleted(at(20), at(21), ORDERS, 3, true), new StartOffset(at(22), at(23), "probe", ORDERS, 3));
         finalLog = List.of(message(3, "bob", 1));
         assertBroken();
@@ -312,7 +361,7 @@ class CheckerTest {
 
     @Test
     void butNotAtOneBehindItsSuccessor() {
-        add(acknowledged("bob", 0, 14, 15, -1), acknowledged("bob", 1, 16, 17, 2), acknowledged("cat", 0, 18, 19, 4));
+        add(acknowledged("bob", 0, 14, 25, -1), acknowledged("bob", 1, 16, 17, 2), acknowledged("cat", 0, 18, 19, 4));
         add(new RecordsDeleted(at(20), at(21), ORDERS, 4, true), new StartOffset(at(22), at(23), "probe", ORDERS, 4));
         finalLog = List.of(message(4, "cat", 0));
         assertBroken(NOTHING_LOST);

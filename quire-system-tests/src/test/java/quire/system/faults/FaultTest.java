@@ -63,7 +63,7 @@ class FaultTest {
 
     /** These run only in {@code bin/faults}. Together they would add four minutes. */
     private static final List<FaultKind> BY_HAND =
-            List.of(MINORITY_SPLIT, CONTROLLER_PORT_CUT, UNDIALLABLE, UNDIALLABLE_NEWCOMER);
+            List.of(MINORITY_SPLIT, CONTROLLER_PORT_CUT, UNDIALLABLE, UNDIALLABLE_NEWCOMER, READ_ERRORS, READ_ERRORS_EVERYWHERE);
 
     @Test
     void everyKindOfFaultIsInSomeCase() {
