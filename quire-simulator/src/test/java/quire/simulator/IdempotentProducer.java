@@ -155,8 +155,11 @@ final class IdempotentProducer {
             if (kind == Kind.LIBRDKAFKA) {
                 acknowledgeAllBefore(batch, attempt);
             }
+            // Otherwise later batches would hide one that is retried for ever.
+            if (batch == unacknowledged.getFirst()) {
+                lastAcknowledgedSentAt = Math.max(lastAcknowledgedSentAt, attempt.sentAt);
+            }
             unacknowledged.remove(batch);
-            lastAcknowledgedSentAt = Math.max(lastAcknowledgedSentAt, attempt.sentAt);
             world.after(0, this::sendWhatMayGo);
         } else if (outcome == Outcome.OUT_OF_ORDER_SEQUENCE && !isFinished()) {
             // librdkafka then stops for good, or renumbers its batches in every partition and so duplicates them.

@@ -199,10 +199,14 @@ final class PartitionHistory {
         if (attempt.committed && attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed, yet answered with %s", attempt, result);
         }
-        if (result.outcome() == Outcome.ALREADY_STORED
-                && !hasCommitted(attempt.content)
-                && !isDerailed(attempt.content.producerId())) {
-            throw world.violation("%s was called a duplicate, but isn't committed", attempt);
+        if (result.outcome() == Outcome.ALREADY_STORED && !isDerailed(attempt.content.producerId())) {
+            Long end = idempotent.get(attempt.content);
+            if (end == null) {
+                throw world.violation("%s was called a duplicate, but isn't committed", attempt);
+            }
+            if (end - attempt.content.records() >= startOffset) {
+                throw world.violation("%s was confirmed without its offset, but isn't deleted", attempt);
+            }
         }
         if (result.outcome() == Outcome.OK) {
             Batch batch = batches.get(result.baseOffset());

@@ -60,7 +60,9 @@ public final class Checker {
         summarise();
         var stalls = new StallCheck(all, report);
         var moves = new MoveCoverage();
-        Set<String> inferringDelivery = all.of(InfersDelivery.class).stream().map(InfersDelivery::writer).collect(Collectors.toSet());
+        Set<String> inferringDelivery = all.of(InfersDelivery.class).stream()
+                .map(InfersDelivery::writer)
+                .collect(Collectors.toSet());
         byPartition.forEach((partition, events) -> {
             TopicCreated topic = topics.get(partition.substring(0, partition.lastIndexOf('-')));
             if (topic == null) {
@@ -99,7 +101,9 @@ public final class Checker {
                 .formatted(
                         byPartition.size(),
                         acknowledged,
-                        writes.stream().filter(write -> write.acknowledged() && write.offset() < 0).count(),
+                        writes.stream()
+                                .filter(write -> write.acknowledged() && write.offset() < 0)
+                                .count(),
                         writes.stream()
                                 .filter(write -> !write.acknowledged())
                                 .collect(Collectors.groupingBy(Write::error, TreeMap::new, Collectors.counting()))));

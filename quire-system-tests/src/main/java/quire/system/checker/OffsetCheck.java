@@ -84,7 +84,10 @@ final class OffsetCheck {
      * must have been deleted by the time that it is acknowledged without one, unless its producer inferred its delivery.
      */
     void checkThoseWithoutOffsets(Map<Write, Long> offsets, Set<String> inferringDelivery) {
-        List<Write> deleted = offsets.keySet().stream().filter(write -> mayHaveExpired(offsets.get(write), write.at())).toList();
+        List<Write> deleted = offsets.entrySet().stream()
+                .filter(each -> mayHaveExpired(each.getValue(), each.getKey().at()))
+                .map(Map.Entry::getKey)
+                .toList();
         offsets.forEach((write, offset) -> {
             if (deleted.stream().noneMatch(first -> mayShareABatch(first, write))
                     && !(inferringDelivery.contains(write.writer()) && mayHaveBeenOvertaken(write))) {
@@ -95,7 +98,9 @@ final class OffsetCheck {
     }
 
     private static boolean mayShareABatch(Write first, Write write) {
-        return first.writer().equals(write.writer()) && first.sequence() <= write.sequence() && write.askedAt() <= first.at();
+        return first.writer().equals(write.writer())
+                && first.sequence() <= write.sequence()
+                && write.askedAt() <= first.at();
     }
 
     private boolean mayHaveBeenOvertaken(Write write) {

@@ -29,7 +29,11 @@ final class FlushHook {
 
     /** The command prefix that installs the hook in a node. */
     List<String> wrapper(int node) {
-        return List.of("env", "LD_PRELOAD=" + library, "FLUSH_HOOK_FILE=" + orders(node), "READ_HOOK_FILE=" + readOrders(node));
+        return List.of(
+                "env",
+                "LD_PRELOAD=" + library,
+                "FLUSH_HOOK_FILE=" + orders(node),
+                "READ_HOOK_FILE=" + readOrders(node));
     }
 
     void delay(NodeProcess node, Duration eachFlush) throws IOException {

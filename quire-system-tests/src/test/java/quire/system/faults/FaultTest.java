@@ -62,8 +62,13 @@ class FaultTest {
     private static final List<FaultKind> AT_THE_CONTROLLER = List.of(REFUSAL_HEARD_LATE, PEER_PORT_CUT);
 
     /** These run only in {@code bin/faults}. Together they would add four minutes. */
-    private static final List<FaultKind> BY_HAND =
-            List.of(MINORITY_SPLIT, CONTROLLER_PORT_CUT, UNDIALLABLE, UNDIALLABLE_NEWCOMER, READ_ERRORS, READ_ERRORS_EVERYWHERE);
+    private static final List<FaultKind> BY_HAND = List.of(
+            MINORITY_SPLIT,
+            CONTROLLER_PORT_CUT,
+            UNDIALLABLE,
+            UNDIALLABLE_NEWCOMER,
+            READ_ERRORS,
+            READ_ERRORS_EVERYWHERE);
 
     @Test
     void everyKindOfFaultIsInSomeCase() {
