@@ -3,7 +3,6 @@ package quire.storage.checkpoint;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,9 +29,8 @@ import quire.storage.runtime.StoreCounters;
  */
 public final class CheckpointFiles {
     private static final Pattern NAME = Pattern.compile("[0-7][0-9a-f]{15}-[ab]\\.checkpoint");
-    private static final int FRAME_HEADER_BYTES = 8;
+    private static final int FRAME_HEADER_BYTES = FrameCheck.HEADER_BYTES;
     private static final int MAX_CHECKPOINTS = 256;
-    private static final int COMPARED_BYTES = 256 << 10;
 
     private final ReservedSpaceDisk disk;
     private final StoreCounters counters;
@@ -46,7 +44,7 @@ public final class CheckpointFiles {
     /** The size of a whole checkpoint that didn't fit, or 0. */
     private long putOffBytes;
 
-    private long comparedTo;
+    private FrameCheck check = new FrameCheck();
     /** The file that recovery read, until there is a pair again. */
     private @Nullable String source;
 
@@ -194,31 +192,44 @@ public final class CheckpointFiles {
         disk.syncDirectory();
     }
 
-    /** With no room to replace a damaged pair, one sound file has to do until its checkpoints have freed some. */
-    boolean goOnWithOneFile() throws IOException {
+    /**
+     * With no room to replace a damaged pair, one file has to do until its checkpoints have freed some: a sound one if there
+     * is any, or else a new one in the space of a damaged one.
+     *
+     * @return whether it wrote the whole checkpoint. Otherwise the changes can be appended.
+     */
+    boolean goOnWithOneFile(Checkpoint whole) throws IOException {
+        long readErrors = disk.readErrors();
+        String best = null;
+        long mostBytes = -1;
         for (String name : names) {
-            if (isSound(name)) {
-                deleteAllBut(name);
-                // What followed a bad frame must not come to follow a new one.
-                disk.truncate(name, length);
-                disk.sync(name);
-                names = List.of(name);
-                source = null;
-                damaged = false;
-                return true;
+            long soundBytes = FrameCheck.soundBytes(disk, name, length);
+            if (soundBytes > mostBytes) {
+                best = name;
+                mostBytes = soundBytes;
             }
         }
-        return false;
-    }
-
-    private boolean isSound(String name) throws IOException {
-        try {
-            ByteBuffer frames = disk.read(name, 0, Math.toIntExact(length));
-            while (nextFrame(frames) != null) {}
-            return frames.position() == length;
-        } catch (NoSuchFileException gone) {
-            return false;
+        // A file that can't be read just now may be the sound one.
+        if (best != null && (mostBytes == length || disk.readErrors() == readErrors)) {
+            deleteAllBut(best);
+            names = List.of(best);
+            source = null;
         }
+        if (mostBytes != length && startFiles(whole, frameOf(whole), List.of("a"))) {
+            return true;
+        }
+        if (names.isEmpty()) {
+            throw new DiskFullException("there is no room for a whole checkpoint");
+        }
+        // Even a damaged file goes on, since waiting would neither mend it nor free any room. The next check finds it again.
+        for (String name : names) {
+            // What followed a bad frame must not come to follow a new one.
+            disk.truncate(name, length);
+            disk.sync(name);
+        }
+        check = new FrameCheck();
+        damaged = false;
+        return false;
     }
 
     List<String> names() {
@@ -226,29 +237,37 @@ public final class CheckpointFiles {
     }
 
     /**
-     * Compares the next part of the two files, and starts over after their end. Only a restart reads them otherwise, and
-     * what is appended behind a damaged frame is of no use to it.
+     * Verifies the next part of the first file, compares its twin with it, and starts over after their end. Only a restart
+     * reads them otherwise, and what is appended behind a damaged frame is of no use to it.
      */
     void compareSome() {
-        long from = comparedTo;
-        int bytes = (int) Math.min(length - from, COMPARED_BYTES);
-        comparedTo = from + bytes < length ? from + bytes : 0;
         if (names.isEmpty()) {
             return;
         }
+        long from = check.position();
+        int bytes = (int) Math.min(length - from, FrameCheck.PART_BYTES);
+        boolean isLast = from + bytes == length;
+        boolean isSound;
         try {
             ByteBuffer first = disk.read(names.getFirst(), from, bytes);
-            damaged |= first.remaining() < bytes || !first.equals(disk.read(names.getLast(), from, bytes));
+            isSound = first.remaining() == bytes
+                    && (names.size() == 1 || first.equals(disk.read(names.getLast(), from, bytes)))
+                    && check.accept(first)
+                    && (!isLast || check.isBetweenFrames());
         } catch (IOException unreadable) {
-            damaged = true;
+            isSound = false;
+        }
+        damaged |= !isSound;
+        if (isLast || !isSound) {
+            check = new FrameCheck();
         }
     }
 
     void compareAll() {
-        comparedTo = 0;
+        check = new FrameCheck();
         do {
             compareSome();
-        } while (comparedTo > 0);
+        } while (check.position() > 0);
     }
 
     /** Any thread may ask. */
@@ -266,13 +285,13 @@ public final class CheckpointFiles {
         boolean isDue =
                 names.size() < 2 || count >= MAX_CHECKPOINTS || length - wholeBytes > Math.max(wholeBytes, smallBytes);
         // The state may have shrunk since it didn't fit.
-        return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes));
+        return damaged || isDue && (putOffBytes == 0 || count % MAX_CHECKPOINTS == 0 || hasRoomFor(putOffBytes, 2));
     }
 
     /** What is taken from the reserve may go to someone else once it is free, so only a much smaller pair is worth that. */
-    private boolean hasRoomFor(long bytes) throws IOException {
+    private boolean hasRoomFor(long bytes, int copies) throws IOException {
         int pieces = damaged ? disk.pieces() : length > 2 * bytes ? disk.statePieces() + disk.sparePieces() / 2 : 0;
-        return 2 * bytes <= disk.freeBytes() + (long) pieces * pieceBytes;
+        return copies * bytes <= disk.freeBytes() + (long) pieces * pieceBytes;
     }
 
     /**
@@ -282,15 +301,19 @@ public final class CheckpointFiles {
     boolean writeWhole(Checkpoint checkpoint) throws IOException {
         ByteBuffer frame = frameOf(checkpoint);
         putOffBytes = frame.limit();
-        if (source != null && !hasRoomFor(frame.limit())) {
+        if (source != null && !hasRoomFor(frame.limit(), 2)) {
             deleteAllBut(source);
             source = null;
         }
-        if (!hasRoomFor(frame.limit())) {
+        return startFiles(checkpoint, frame, List.of("a", "b"));
+    }
+
+    private boolean startFiles(Checkpoint checkpoint, ByteBuffer frame, List<String> copies) throws IOException {
+        if (!hasRoomFor(frame.limit(), copies.size())) {
             return false;
         }
         String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
-        List<String> targets = List.of(stem + "-a.checkpoint", stem + "-b.checkpoint");
+        List<String> targets = copies.stream().map(copy -> stem + "-" + copy + ".checkpoint").toList();
         try {
             for (String name : targets) {
                 disk.create(name);
@@ -308,7 +331,7 @@ public final class CheckpointFiles {
         wholeBytes = frame.limit();
         putOffBytes = 0;
         count = 1;
-        comparedTo = 0;
+        check = new FrameCheck();
         damaged = false;
         return true;
     }

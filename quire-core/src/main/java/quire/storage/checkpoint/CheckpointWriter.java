@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import quire.partition.JournalState;
-import quire.storage.disk.DiskFullException;
 import quire.storage.index.IndexCursor;
 import quire.storage.index.IndexHealth;
 import quire.storage.index.IndexRun;
@@ -219,12 +218,13 @@ public final class CheckpointWriter {
             draft.checkpoint.runs().add(index.add(new MergedCursor(entries)));
         }
         // No file is deleted without a checkpoint, so a whole one that doesn't fit must not hold up the rest.
-        if (!draft.inventory.whole || !pair.writeWhole(draft.checkpoint.with(draft.whole))) {
-            if (draft.inventory.whole && pair.isDamaged() && !pair.goOnWithOneFile()) {
-                throw new DiskFullException("there is no room for a whole checkpoint");
-            }
+        if (!draft.inventory.whole || !writeWhole(draft.checkpoint.with(draft.whole))) {
             pair.append(draft.checkpoint);
         }
         retired.empty(draft.inventory.retired);
+    }
+
+    private boolean writeWhole(Checkpoint whole) throws IOException {
+        return pair.writeWhole(whole) || pair.isDamaged() && pair.goOnWithOneFile(whole);
     }
 }

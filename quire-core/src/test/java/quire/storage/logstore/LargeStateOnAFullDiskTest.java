@@ -1,5 +1,6 @@
 package quire.storage.logstore;
 
+import quire.storage.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,7 +10,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Payload;
 import quire.storage.Store.Space;
 import quire.storage.StoreConfig;
@@ -121,7 +121,6 @@ class LargeStateOnAFullDiskTest {
     }
 
     @Test
-    @ExpectedToFail("with no sound file to append to, only a whole checkpoint will do, and there is no room for one")
     void twoDamagedCheckpointFilesOnADiskThatFilledBeforeTheReserveHadGrownDoNotKeepItFull() throws IOException {
         SimulatedDisk disk = diskThatFilledEarly();
         workload.reopen(disk, true);
@@ -129,6 +128,100 @@ class LargeStateOnAFullDiskTest {
         disk.flipBit(workload.files("b.checkpoint").getLast(), 30);
 
         expireEverythingAndExpectRoom();
+    }
+
+    @Test
+    void twoDamagedCheckpointFilesAreReplacedWhileTheDiskIsStillFull() throws IOException {
+        damageBothFilesOnAFullDisk();
+
+        trickle(3);
+
+        workload.crashAndCheck();
+    }
+
+    /** Until the new file is whole the damage is a loss like any other, which the store must own up to. */
+    @Test
+    void aPowerCutMeanwhileHidesNoLoss() throws IOException {
+        damageBothFilesOnAFullDisk();
+        long diskId = workload.store().diskId();
+        journal.expire(0, 0);
+        long end = journal.replica().end();
+        int kept = 0;
+        long changes = -1;
+        for (int tick = 0; tick < 120; tick++) {
+            workload.running().tick();
+            workload.running().drain();
+            SimulatedDisk disk = workload.disk();
+            if (disk.changes() != changes) {
+                changes = disk.changes();
+                SimulatedDisk after = disk.afterPowerCut(workload.random);
+                after.setCapacity(1L << 40);
+                Store store = new RunningStore(after, CONFIG, workload.random).store;
+                if (store.diskId() == diskId) {
+                    assertThat(store.replica(0).end()).isEqualTo(end);
+                    kept++;
+                }
+            }
+        }
+        assertThat(kept).isPositive();
+    }
+
+    private void damageBothFilesOnAFullDisk() throws IOException {
+        SimulatedDisk disk = diskThatFilledEarly();
+        workload.reopen(disk, true);
+        disk.flipBit(workload.files("a.checkpoint").getLast(), 20);
+        disk.flipBit(workload.files("b.checkpoint").getLast(), 30);
+    }
+
+    @Test
+    void twoCheckpointFilesThatCannotBeReadAreKeptAndDoNotKeepTheDiskFull() throws IOException {
+        SimulatedDisk disk = diskThatFilledEarly();
+        workload.reopen(disk, true);
+        List<String> pair = workload.files(".checkpoint");
+        pair.forEach(name -> disk.breakSector(name, 20));
+
+        trickle(3);
+
+        assertThat(workload.files(".checkpoint")).isEqualTo(pair);
+        expireEverythingAndExpectRoom();
+    }
+
+    @ParameterizedTest(name = "its twin's space has been taken: {0}")
+    @ValueSource(booleans = {false, true})
+    void damageToALoneCheckpointFileIsFoundWithoutARestart(boolean isTaken) throws IOException {
+        SimulatedDisk disk = diskThatFilledEarly();
+        workload.reopen(disk, true);
+        disk.flipBit(workload.files("a.checkpoint").getLast(), 20);
+        trickle(3);
+        assertThat(workload.files(".checkpoint")).hasSize(1);
+        if (isTaken) {
+            disk.setCapacity(disk.usedBytes());
+        }
+
+        disk.flipBit(workload.files(".checkpoint").getFirst(), 20);
+        trickle(3);
+
+        if (isTaken) {
+            expireEverythingAndExpectRoom();
+        }
+        workload.crashAndCheck();
+    }
+
+    @Test
+    void aStartThatFindsADataFileMissingNeedsRoomForNoSecondPair() throws IOException {
+        SimulatedDisk disk = diskThatFilledEarly();
+        disk.delete(workload.files(".log").getFirst());
+        disk.setCapacity(disk.usedBytes());
+
+        workload.reopen(disk, true);
+        workload.settle();
+        workload.running().damage.clear();
+
+        journal.expire(0, 0);
+        workload.settle();
+        workload.running().damage.clear();
+        workload.crashAndCheck();
+        assertThat(workload.store().space()).isEqualTo(Space.ENOUGH);
     }
 
     private SimulatedDisk diskThatFilledEarly() throws IOException {
