@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.util.List;
 import java.io.IOException;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -11,6 +12,15 @@ import quire.model.OffsetRange;
 public interface Store {
     /** Random, and replaced whenever opening the store finds it empty, or finds that flushed data has been lost. */
     long diskId();
+
+    /**
+     * Why the store must not be used yet; usually nothing. A read error hides part of what it held, and it changes nothing on the
+     * disk. If the error passes, it reports that it has {@linkplain Listener#failed failed}, and is whole when opened again.
+     */
+    List<String> withheldFor();
+
+    /** Says that other replicas have all that it can't read, so that it may soon go on as a disk that has lost something. */
+    void giveUpUnreadable();
 
     /** The cluster that this disk belongs to, or 0 if it has joined none yet. */
     long clusterId();

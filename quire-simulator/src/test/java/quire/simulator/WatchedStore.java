@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -130,6 +131,16 @@ final class WatchedStore implements Store {
     @Override
     public StoreStats stats() {
         return store.stats();
+    }
+
+    @Override
+    public List<String> withheldFor() {
+        return store.withheldFor();
+    }
+
+    @Override
+    public void giveUpUnreadable() {
+        store.giveUpUnreadable();
     }
 
     @Override

@@ -239,6 +239,7 @@ public final class Engine implements Broker {
             when !answer -> messenger.send(from.node(), new ControlMessage.Knock(true));
             case ControlMessage.Knock _ -> {
                 suspects.onAnswer(from);
+                feed.onKnockAnswered(from);
                 history.onKnockAnswered(from.node());
             }
             default -> controller.receive(from, message, status.space());
@@ -307,6 +308,7 @@ public final class Engine implements Broker {
         contact.tick();
         suspects.tick();
         notices.tick();
+        store.withheldFor().forEach(notices::onWait);
         feed.tick();
         admin.tick();
         producerIds.tick();

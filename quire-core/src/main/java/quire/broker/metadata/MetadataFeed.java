@@ -1,5 +1,6 @@
 package quire.broker.metadata;
 
+import quire.model.Member;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,7 @@ public final class MetadataFeed {
     private final Runnable onAdvance;
     private final Set<Integer> foreignVoters = new HashSet<>();
     private final LocalHistory history;
+    private final OtherCopies otherCopies;
     /**
      * What the disk held at the start. Nothing is taken from it but the parts that a voter says are current. It is kept, here
      * and on the disk, until this node is registered, since the controllers may turn out to have less.
@@ -79,6 +81,7 @@ public final class MetadataFeed {
         this.topics = cache.before(topics);
         this.onAdvance = onAdvance;
         this.history = new LocalHistory(config.self(), cluster, store, giveUpReplica, host);
+        this.otherCopies = new OtherCopies(config.self().node(), cluster, messenger);
         this.saved = CatalogImage.decode(host.savedCatalog());
         this.amendments = CatalogAmendments.decode(host.savedAmendments(), store.clusterId());
     }
@@ -103,6 +106,12 @@ public final class MetadataFeed {
         if (tick++ % HELLO_TICKS != 0 || (isRegistered() && messenger.hearsController() && !isPullOverdue())) {
             return;
         }
+        if (isWithheld()) {
+            if (otherCopies.areConfirmed()) {
+                store.giveUpUnreadable();
+            }
+            return;
+        }
         Hello hello = hello();
         config.voters().forEach(voter -> messenger.send(voter, hello));
         if (isRegistered()) {
@@ -112,6 +121,15 @@ public final class MetadataFeed {
                     .distinct()
                     .forEach(peer -> messenger.send(peer, new Knock(false)));
         }
+    }
+
+    /** Such a node only listens, so that no election takes its shortened logs for all that its disk has. */
+    private boolean isWithheld() {
+        return !store.withheldFor().isEmpty();
+    }
+
+    public void onKnockAnswered(Member from) {
+        otherCopies.onAnswer(from);
     }
 
     private Hello hello() {
@@ -124,7 +142,9 @@ public final class MetadataFeed {
             return false;
         }
         controllersVersion = theirs.version();
-        if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
+        if (isWithheld()) {
+            otherCopies.onPing(theirs.version());
+        } else if (theirs.version() <= cluster.version() && !theirs.equals(cluster.bookmark())) {
             messenger.send(controller, hello());
         }
         return true;

@@ -55,8 +55,14 @@ public final class RegistrationNotices {
         }
         if (message.fatal()) {
             stop.accept(message.reason());
-        } else if (rejection.post(message.reason())) {
-            LOG.warn("This node waits, because {}", message.reason());
+        } else {
+            onWait(message.reason());
+        }
+    }
+
+    public void onWait(String reason) {
+        if (rejection.post(reason)) {
+            LOG.warn("This node waits, because {}", reason);
         }
     }
 

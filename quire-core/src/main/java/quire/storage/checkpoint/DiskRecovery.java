@@ -39,12 +39,13 @@ public final class DiskRecovery {
     private final TreeMap<Long, DataFile> onDisk = new TreeMap<>();
     private final DataFiles files;
     private final List<String> losses = new ArrayList<>();
+    private final List<String> doubtfulTables = new ArrayList<>();
     private final CheckpointFiles.@Nullable Newest newest;
     private final Checkpoint checkpoint;
     private final LogReplay replay;
     private final List<ReplicaReplay> replicas;
     private final OrphanFiles orphans;
-    private final UnreadableSegments unreadable;
+    private final UnreadableFiles unreadable;
     private boolean disownedRecords;
     private long replayedTo;
 
@@ -60,10 +61,10 @@ public final class DiskRecovery {
      */
     public DiskRecovery(Disk disk, int nodeId, List<Executor> helpers) throws IOException {
         this.disk = disk;
-        this.unreadable = new UnreadableSegments(disk);
         this.listing = new TreeMap<>(disk.list());
+        this.unreadable = new UnreadableFiles(disk, listing);
         try (Arena arena = Arena.ofShared()) {
-            newest = CheckpointFiles.readNewest(disk, listing, arena);
+            newest = readNewest(arena);
             if (newest == null) {
                 findDataFiles();
             }
@@ -82,6 +83,16 @@ public final class DiskRecovery {
         }
         for (ReplicaReplay replica : replicas) {
             disownedRecords |= replica.disownUnapplied(unusedAddress);
+        }
+    }
+
+    private CheckpointFiles.@Nullable Newest readNewest(Arena arena) throws IOException {
+        try {
+            return CheckpointFiles.readNewest(disk, listing, arena);
+        } catch (IOException e) {
+            unreadable.noteCheckpoints(e);
+            losses.add(unreadable + " can't be read");
+            return null;
         }
     }
 
@@ -248,9 +259,8 @@ public final class DiskRecovery {
         return replicas.stream().map(ReplicaReplay::tail).toList();
     }
 
-    /** Throws if opening the store would give up what a read error hides, unless an operator has allowed that. */
-    public void requireLeaveToSkipUnreadable() throws IOException {
-        unreadable.requireLeave(listing.keySet());
+    public UnreadableFiles unreadable() {
+        return unreadable;
     }
 
     /** Why flushed data may have been lost. Empty after any mere crash. */
@@ -303,15 +313,17 @@ public final class DiskRecovery {
             disk.sync(last.name());
         }
         orphans.deleteSegmentAt(freshAddress());
-        deleteDoubtfulTables();
+        for (String name : doubtfulTables) {
+            disk.delete(name);
+        }
     }
 
     /** Where a segment ends that the checkpoint doesn't name as complete, replay has just decided. Its table may differ. */
-    private void deleteDoubtfulTables() throws IOException {
+    public void forgetDoubtfulTables() {
         DataFile last = files.holding(checkpoint.logAddress() - 1);
         for (DataFile segment : files.segmentsFrom(last == null ? checkpoint.logAddress() : last.address())) {
             if (listing.remove(TablesOfContents.nameFor(segment)) != null) {
-                disk.delete(TablesOfContents.nameFor(segment));
+                doubtfulTables.add(TablesOfContents.nameFor(segment));
             }
         }
     }

@@ -45,7 +45,7 @@ final class LogReplay {
     }
 
     /** Comes before any record is applied. Returns whether all could be read. */
-    boolean enqueueUncommitted(Checkpoint checkpoint, UnreadableSegments unreadable) throws IOException {
+    boolean enqueueUncommitted(Checkpoint checkpoint, UnreadableFiles unreadable) throws IOException {
         boolean areAllSound = true;
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
             if (byKey.get(image.key()) instanceof ReplicaReplay replica) {
@@ -64,7 +64,7 @@ final class LogReplay {
         return SharedWork.offer(tasks, helpers);
     }
 
-    private void enqueueUncommitted(ReplicaReplay replica, Checkpoint.ReplicaImage image, UnreadableSegments unreadable)
+    private void enqueueUncommitted(ReplicaReplay replica, Checkpoint.ReplicaImage image, UnreadableFiles unreadable)
             throws IOException {
         for (JournalTail.Extent extent : image.uncommitted()) {
             LogRecord record = null;

@@ -33,23 +33,31 @@ final class CleanStop {
         }
     }
 
-    /** The run's incarnation, or 0. A file that the log doesn't bear out must go before the log grows. */
-    static long recall(Disk disk, DiskRecovery recovery) throws IOException {
+    /** The run's incarnation, or 0. */
+    static long recall(DiskRecovery recovery) {
         long incarnation = 0;
         for (String name : recovery.listing().keySet()) {
             Matcher parts = NAME.matcher(name);
-            if (!parts.matches()) {
-                continue;
-            }
-            if (recovery.losses().isEmpty()
-                    && recovery.checkpoint().logAddress() + recovery.replayedBytes()
-                            >= Long.parseLong(parts.group(2))) {
+            if (parts.matches() && isBorneOut(parts, recovery)) {
                 incarnation = Long.parseUnsignedLong(parts.group(1), 16);
-            } else {
+            }
+        }
+        return incarnation;
+    }
+
+    /** A file that the log doesn't bear out must go before the log grows. */
+    static void deleteUnfounded(Disk disk, DiskRecovery recovery) throws IOException {
+        for (String name : recovery.listing().keySet()) {
+            Matcher parts = NAME.matcher(name);
+            if (parts.matches() && !isBorneOut(parts, recovery)) {
                 disk.delete(name);
                 disk.syncDirectory();
             }
         }
-        return incarnation;
+    }
+
+    private static boolean isBorneOut(Matcher parts, DiskRecovery recovery) {
+        return recovery.losses().isEmpty()
+                && recovery.checkpoint().logAddress() + recovery.replayedBytes() >= Long.parseLong(parts.group(2));
     }
 }

@@ -45,6 +45,7 @@ public final class LogStore implements Store {
     private final SpaceGauge gauge;
     private final TopicEraser eraser;
     private final GivenUpFiles givenUp;
+    private final Withholding withholding;
     private final Supplier<StoreStats> stats;
     private final StallWatch stall = new StallWatch();
 
@@ -72,6 +73,7 @@ public final class LogStore implements Store {
             SpaceGauge gauge,
             TopicEraser eraser,
             GivenUpFiles givenUp,
+            Withholding withholding,
             Supplier<StoreStats> stats) {
         this.config = config;
         this.disk = disk;
@@ -85,6 +87,7 @@ public final class LogStore implements Store {
         this.gauge = gauge;
         this.eraser = eraser;
         this.givenUp = givenUp;
+        this.withholding = withholding;
         this.stats = stats;
         log.whenFlushed(this::noteFlush);
     }
@@ -95,13 +98,23 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public List<String> withheldFor() {
+        return withholding.reasons();
+    }
+
+    @Override
+    public void giveUpUnreadable() {
+        withholding.allowGivingUp();
+    }
+
+    @Override
     public long clusterId() {
         return log.identity().clusterId();
     }
 
     @Override
     public void joinCluster(long clusterId) {
-        if (clusterId != clusterId()) {
+        if (clusterId != clusterId() && !withholding.isWithheld()) {
             log.identifyAs(StoreIdentity.of(config.nodeId(), clusterId));
         }
     }
@@ -151,6 +164,10 @@ public final class LogStore implements Store {
     @Override
     public void tick(long nowMillis) {
         if (tasks.isStopped()) {
+            return;
+        }
+        if (withholding.isWithheld()) {
+            withholding.tick(nowMillis);
             return;
         }
         replicas.shedMemory(config.cacheBytes());
@@ -206,7 +223,9 @@ public final class LogStore implements Store {
 
     @Override
     public void finishRun(long incarnation) {
-        CleanStop.record(disk, incarnation, log.flushedAddress());
+        if (!withholding.isWithheld()) {
+            CleanStop.record(disk, incarnation, log.flushedAddress());
+        }
     }
 
     @Override

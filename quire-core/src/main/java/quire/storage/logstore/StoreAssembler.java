@@ -75,11 +75,7 @@ final class StoreAssembler {
         DiskRecovery recovery =
                 new DiskRecovery(disk, config.nodeId(), List.of(threads.flusher(), threads.background()));
         recovery.identity().requireNode(config.nodeId(), disk);
-        recovery.requireLeaveToSkipUnreadable();
-        for (String loss : recovery.losses()) {
-            LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
-        }
-        recovery.secure();
+        recovery.forgetDoubtfulTables();
         return new StoreAssembler(disk, config, threads, recovery).assemble(random, startNanos);
     }
 
@@ -120,7 +116,7 @@ final class StoreAssembler {
     private LogStore assemble(RandomGenerator random, long startNanos) throws IOException {
         long lastDiskId = recovery.checkpoint().diskId();
         long diskId = lastDiskId != 0 && recovery.losses().isEmpty() ? lastDiskId : random.nextLong(1, Long.MAX_VALUE);
-        long finishedRun = CleanStop.recall(disk, recovery);
+        long finishedRun = CleanStop.recall(recovery);
         LogWriter log = log(random);
         var pair = new CheckpointFiles(disk, config, counters);
         SpaceGauge gauge = new SpaceGauge(config, files, this::otherBytes, pair::stateBytes, disk);
@@ -136,11 +132,11 @@ final class StoreAssembler {
         Checkpointer checkpointer = checkpointer(pair, log, replicas, diskId);
 
         checkpointer.goOnFrom(recovery);
-        if (recovery.needsCheckpoint()) {
-            checkpointer.checkpointNow();
-            recovery.setAside();
-        }
-        gauge.measure(recovery.freshAddress());
+        var withholding = new Withholding(recovery.unreadable(), tasks);
+        withholding.openNowOrLater(() -> {
+            secure(checkpointer);
+            gauge.measure(recovery.freshAddress());
+        });
         long recoveryMillis = (System.nanoTime() - startNanos) / 1_000_000;
         LOG.info(
                 "Recovered {} journal replicas in {} ms, replaying {} KiB of log",
@@ -160,7 +156,20 @@ final class StoreAssembler {
                 gauge,
                 eraser,
                 givenUp,
+                withholding,
                 () -> stats(gauge, recoveryMillis));
+    }
+
+    private void secure(Checkpointer checkpointer) throws IOException {
+        for (String loss : recovery.losses()) {
+            LOG.error("Data was lost from {}: {}. Other replicas will restore it. Check the disk.", disk, loss);
+        }
+        recovery.secure();
+        CleanStop.deleteUnfounded(disk, recovery);
+        if (recovery.needsCheckpoint()) {
+            checkpointer.checkpointNow();
+            recovery.setAside();
+        }
     }
 
     private LogWriter log(RandomGenerator random) {

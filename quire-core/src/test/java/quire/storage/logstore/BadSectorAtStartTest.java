@@ -1,5 +1,6 @@
 package quire.storage.logstore;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,7 +55,10 @@ class BadSectorAtStartTest {
         String segment = fresh.files(".log").getLast();
         disk.breakSector(segment, 1400);
         long changes = disk.changes();
-        assertThatThrownBy(() -> fresh.reopen(disk, false)).hasMessageContaining("skip-unreadable-" + segment);
+        var withheld = new RunningStore(disk, rareCheckpoints, fresh.random);
+        withheld.runFor(600_000);
+        withheld.store.finishRun(1);
+        assertThat(withheld.store.withheldFor()).singleElement().asString().contains("skip-unreadable-" + segment);
         assertThat(disk.changes()).isEqualTo(changes);
         disk.create("skip-unreadable-" + segment);
 
@@ -67,6 +71,61 @@ class BadSectorAtStartTest {
         assertThat(fresh.disk().list())
                 .containsKey("set-aside-" + segment)
                 .doesNotContainKey("skip-unreadable-" + segment);
+    }
+
+    @Test
+    void aWithheldStoreGivesUpNothingIfTheErrorPassesEvenAtTheLastMoment() throws IOException {
+        SimulatedDisk disk = workload.disk().copy();
+        List<String> pair = workload.files(".checkpoint");
+        pair.forEach(name -> disk.breakSector(name, 20));
+        long changes = disk.changes();
+        var withheld = new RunningStore(disk, StoreConfig.tiny(1), workload.random);
+        withheld.runFor(60_000);
+
+        withheld.store.giveUpUnreadable();
+        pair.forEach(name -> disk.breakSector(name, -1));
+        withheld.runFor(2_000);
+
+        assertThat(withheld.failures).hasSize(1);
+        assertThat(disk.changes()).isEqualTo(changes);
+        long diskId = workload.store().diskId();
+        workload.reopen(disk, true);
+        assertThat(workload.store().diskId()).isEqualTo(diskId);
+        workload.checkEverything();
+    }
+
+    /** Whatever is left, the store either has it all or owns up to a loss. */
+    @Test
+    void givingUpMayBeCutShortAnywhere() throws IOException {
+        var rareCheckpoints = new StoreConfig(1, 16 << 10, 8 << 10, 1 << 20, 4 << 10, 10_000, 10_000, Long.MAX_VALUE);
+        for (int allowedChanges = 0; ; allowedChanges++) {
+            Workload fresh = new Workload(allowedChanges, rareCheckpoints);
+            for (int i = 0; i < 30; i++) {
+                fresh.journals.getFirst().produce(0, 440);
+            }
+            fresh.running().runFor(300);
+            fresh.journals.forEach(ModelledJournal::notePromises);
+            long diskId = fresh.store().diskId();
+            SimulatedDisk disk = fresh.disk().copy();
+            disk.breakSector(fresh.files(".log").getFirst(), 1400);
+            var withheld = new RunningStore(disk, rareCheckpoints, fresh.random);
+            withheld.store.giveUpUnreadable();
+            disk.failAfter(allowedChanges);
+            while (withheld.failures.isEmpty() && !withheld.store.withheldFor().isEmpty()) {
+                withheld.runFor(100);
+            }
+
+            SimulatedDisk after = disk.afterPowerCut(fresh.random);
+            boolean claimsAll = new RunningStore(after.copy(), rareCheckpoints, fresh.random).store.diskId() == diskId;
+            fresh.reopen(after, claimsAll);
+            fresh.mendReportedDamage();
+            fresh.checkEverything();
+            if (withheld.failures.isEmpty()) {
+                assertThat(claimsAll).isFalse();
+                assertThat(allowedChanges).isGreaterThan(5);
+                return;
+            }
+        }
     }
 
     @Test

@@ -1,11 +1,11 @@
 package quire.simulator.scenarios;
 
+import java.util.stream.Stream;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.simulator.SimulatedNode;
 
 /** Reads fail for ten seconds and then work again. No byte on any disk has changed. */
@@ -71,7 +71,6 @@ class PassingReadErrorTest extends OneJournalStory {
     }
 
     @Test
-    @ExpectedToFail("a start can't ask whether other replicas have what it can't read")
     void aNodeReturnsByItselfThoughASectorThatReplayNeedsStaysUnreadable() {
         cluster.runFor(ofSeconds(6));
         orders.produce("first").awaitAcknowledged();
@@ -83,6 +82,64 @@ class PassingReadErrorTest extends OneJournalStory {
         cluster.runFor(ofSeconds(20));
 
         assertThat(c.isRunning()).isTrue();
+        expectToHoldEverything(c);
+    }
+
+    @Test
+    void soDoesOneThatCanReadNeitherCheckpointFile() {
+        orders.fill(100);
+        cluster.runFor(ofSeconds(6));
+        a.kill();
+        a.damageDisk(disk -> {
+            disk.list().keySet().stream()
+                    .filter(name -> name.endsWith(".checkpoint"))
+                    .forEach(name -> disk.breakSector(name, 20));
+            return "broke both checkpoint files";
+        });
+
+        a.start();
+        cluster.runFor(ofSeconds(30));
+
+        expectToHoldEverything(a);
+    }
+
+    @Test
+    void soDoesOneAfterAnOutageOfAllThree() {
+        cluster.runFor(ofSeconds(6));
+        orders.produce("first").awaitAcknowledged();
+        List.of(a, b, c).forEach(SimulatedNode::kill);
+        a.damageDisk(disk -> disk.breakSectorHolding("first"));
+
+        List.of(a, b, c).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(30));
+
+        expectToHoldEverything(a);
+        assertThat(orders.consumeAll()).containsExactly("first");
+    }
+
+    private void expectToHoldEverything(SimulatedNode node) {
+        assertThat(orders.row().inSync()).contains(node.broker().self());
+        assertThat(node.statusOf(orders).waitingFor()).isEmpty();
+        assertThat(node.piecesOf(orders, orders.journal()).getLast().nextOffset())
+                .isEqualTo(orders.consumeAll().size());
+    }
+
+    @Test
+    void noNodeGivesUpASectorOnTheWordOfARowWhoseLeaderIsGone() {
+        cluster.runFor(ofSeconds(6));
+        orders.produce("first").awaitAcknowledged();
+        List.of(a, b, c).forEach(SimulatedNode::kill);
+        List.of(a, b, c).forEach(node -> node.damageDisk(disk -> disk.breakSectorHolding("first")));
+        var changes = Stream.of(a, b, c).map(SimulatedNode::diskChanges).toList();
+
+        List.of(a, b, c).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(600));
+
+        assertThat(Stream.of(a, b, c).map(SimulatedNode::diskChanges)).isEqualTo(changes);
+        assertThat(c.broker().status().toString()).contains("skip-unreadable-");
+        List.of(a, b, c).forEach(node -> node.failReadsAt(-1));
+        cluster.runFor(ofSeconds(30));
+        assertThat(orders.consumeAll()).containsExactly("first");
     }
 
     @Test
