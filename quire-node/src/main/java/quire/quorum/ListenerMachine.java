@@ -34,6 +34,7 @@ final class ListenerMachine extends BaseStateMachine {
 
     private final SerialListener listener;
     private final Snapshots snapshots;
+    private final LogFolder logFolder;
     private final Gatekeeper keeper;
     private final Trouble trouble;
     private volatile LogEnd latestSnapshot = LogEnd.NONE;
@@ -43,9 +44,10 @@ final class ListenerMachine extends BaseStateMachine {
     private volatile boolean diverged;
     private long bytesUntilSnapshot = MIN_BYTES_BETWEEN_SNAPSHOTS;
 
-    ListenerMachine(SerialListener listener, Snapshots snapshots, Gatekeeper keeper, Trouble trouble) {
+    ListenerMachine(SerialListener listener, Path directory, Gatekeeper keeper, Trouble trouble) {
         this.listener = listener;
-        this.snapshots = snapshots;
+        this.snapshots = VoterDisk.snapshots(directory);
+        this.logFolder = new LogFolder(VoterDisk.logDirectory(directory));
         this.keeper = keeper;
         this.trouble = trouble;
     }
@@ -64,6 +66,17 @@ final class ListenerMachine extends BaseStateMachine {
         super.initialize(server, group, storage);
         Files.createDirectories(snapshots.directory());
         load();
+    }
+
+    /** Ratis is about to flush its log, and acknowledges nothing of that until this has succeeded. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            logFolder.flushIfChanged();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** A snapshot has arrived, and Ratis is about to move it into place. */

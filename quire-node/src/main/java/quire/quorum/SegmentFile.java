@@ -1,5 +1,6 @@
 package quire.quorum;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.FileInputStream;
@@ -36,6 +37,10 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
     static final long OPEN = Long.MAX_VALUE;
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+
+    private static final int SECTOR_BYTES = 512;
+    private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+    private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
 
     enum Condition {
         WHOLE,
@@ -85,11 +90,13 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
                 int length = in.readRawVarint32();
                 int entryAt = at + in.getTotalBytesRead();
                 if (length <= 0 || length > RatisSettings.MAX_ENTRY_BYTES) {
-                    return broken(false, end, at);
+                    return broken(lacksSector(bytes, at) && !mayHoldLaterEntry(bytes, at, index), end, at);
                 }
                 int next = entryAt + length + Integer.BYTES;
                 if (next > bytes.length || !checksumMatches(bytes, at, entryAt + length)) {
-                    return broken(next >= written, end, at);
+                    boolean isLast = next >= written
+                            || lacksSector(bytes, entryAt - 1) && !mayHoldLaterEntry(bytes, at, index);
+                    return broken(isLast, end, at);
                 }
                 LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, entryAt, length);
                 if (entry.getIndex() != index) {
@@ -104,6 +111,33 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
         return lastIndex == OPEN || end.index() == lastIndex
                 ? new Scan(Condition.WHOLE, end, at)
                 : broken(false, end, at);
+    }
+
+    /** A device may store the sectors of a write in any order, so a power cut can take just the one with an entry's length. */
+    private static boolean lacksSector(byte[] bytes, int from) {
+        int to = Math.min(bytes.length, from - from % SECTOR_BYTES + SECTOR_BYTES);
+        return IntStream.range(from, to).allMatch(at -> bytes[at] == 0);
+    }
+
+    /** Whether anything looks like the term and index that begin a later entry. That would suggest a later write. */
+    private static boolean mayHoldLaterEntry(byte[] bytes, int from, long index) throws IOException {
+        for (int at = from; at < bytes.length; at++) {
+            if (bytes[at] == TERM_TAG) {
+                try {
+                    CodedInputStream in = CodedInputStream.newInstance(bytes, at + 1, bytes.length - at - 1);
+                    in.readRawVarint64();
+                    if (in.readRawByte() == INDEX_TAG) {
+                        long ahead = in.readRawVarint64() - index;
+                        if (ahead > 0 && ahead <= at - from) {
+                            return true;
+                        }
+                    }
+                } catch (InvalidProtocolBufferException _) {
+                    // Then it is no entry.
+                }
+            }
+        }
+        return false;
     }
 
     /** Makes this the log's open end, holding only its good entries. */

@@ -54,7 +54,7 @@ final class VoterRun implements AutoCloseable {
         scrub = new VoterScrub(config.directory(), config.scrubInterval());
         keeper = new Gatekeeper(config, identity, callers);
         outbound = new Outbound(config, links, keeper);
-        machine = new ListenerMachine(listener, VoterDisk.snapshots(config.directory()), keeper, trouble);
+        machine = new ListenerMachine(listener, config.directory(), keeper, trouble);
         surveyors = config.others().stream()
                 .collect(Collectors.toMap(QuorumConfig.Voter::id, voter -> new Surveyor(voter.id(), links, keeper)));
         server = RatisSettings.build(config, machine, new Transport());

@@ -72,6 +72,43 @@ class SegmentFileTest {
         }
     }
 
+    @Test
+    void norDoesOneThatKeptOnlyTheLaterSectorsOfThatWriteButAHoleBeforeAnotherEntryIsDamage() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            voters.found();
+            voters.commit("saved", 3000);
+            voters.commit("torn", 3000);
+            voters.forgetAcknowledged("torn");
+            voters.awaitAgreement();
+            voters.stop(1, 2, 3);
+            for (int id : voters.all()) {
+                SegmentFile segment = lastSegment(voters, id);
+                byte[] whole = Files.readAllBytes(segment.path());
+                int last = startOfEntryBefore(segment, whole, segment.scan().goodBytes());
+                int earlier = startOfEntryBefore(segment, whole, last);
+
+                Files.write(segment.path(), withoutSectorFrom(whole, earlier));
+                assertThat(segment.scan().condition()).isEqualTo(Condition.DAMAGED);
+                Files.write(segment.path(), withoutSectorFrom(whole, last));
+                assertThat(segment.scan().condition()).isEqualTo(Condition.TORN);
+            }
+
+            voters.start(1, 2, 3);
+            voters.awaitAgreement();
+        }
+    }
+
+    private static int startOfEntryBefore(SegmentFile segment, byte[] bytes, int end) throws IOException {
+        Files.write(segment.path(), Arrays.copyOf(bytes, end - 1));
+        return segment.scan().goodBytes();
+    }
+
+    private static byte[] withoutSectorFrom(byte[] bytes, int from) {
+        byte[] torn = bytes.clone();
+        Arrays.fill(torn, from, from - from % 512 + 512, (byte) 0);
+        return torn;
+    }
+
     private static SegmentFile lastSegment(Voters voters, int id) throws IOException {
         return SegmentFile.list(voters.files(id, "log_").getFirst().resolveSibling(""))
                 .getLast();

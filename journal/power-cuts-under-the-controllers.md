@@ -1,0 +1,16 @@
+# A power cut could take acknowledged metadata from every controller at once
+
+**How it showed.** By tracing the voters' system calls. Ratis flushes its files, but never the folder that names them. So by the rules that the store
+keeps (`Disk`), a power cut could undo a new segment with every entry in it, on all voters alike, or put back an older term file. ext4 hides that, since flushing a new file commits its journal.
+
+Also, a device may store the sectors of one write in any order. If only the one with the last entry's length was lost, the voter took that for damage. Two such voters wait for an operator,
+though nothing acknowledged is missing.
+
+**Fix.** Before each flush of the log, the voter flushes its folders if a name has changed (`LogFolder`). Among five voters it also does so before it grants a vote. Three needn't, since
+each learns the term from both others before it votes again. A sector of zeros at an entry's start is a torn write, unless something behind it looks like a later entry.
+
+**Tests.** `DurableNamesTest`, from the JVM's record of its flushes, and `SegmentFileTest.norDoesOneThatKept…`.
+
+**Cost.** A listing of a small folder for each commit, and two more flushes for each new segment, which is every 4 MiB and each term. A vote among five takes one more flush.
+
+**What stays.** A hole before a whole later entry counts as damage even if both were of one unflushed write, since nothing in the file says so. If that befalls most voters, they wait for an operator.
