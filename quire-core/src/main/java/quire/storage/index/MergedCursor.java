@@ -42,11 +42,13 @@ public final class MergedCursor implements IndexCursor {
 
     /**
      * Whether an entry makes the one that follows it redundant. A transfer's copy doesn't displace others, because the
-     * transfer may yet be abandoned.
+     * transfer may yet be abandoned. Nor does another batch with its offsets: while a transfer is open, those of a deleted
+     * partition may be live beside those of the one that has taken its id.
      */
     public static boolean overrides(@Nullable IndexEntry newer, IndexEntry older) {
         return newer != null
                 && IndexEntry.ORDER.compare(newer, older) == 0
+                && newer.timeMillis() == older.timeMillis()
                 && (!newer.isFromTransfer() || newer.origin() == older.origin());
     }
 }

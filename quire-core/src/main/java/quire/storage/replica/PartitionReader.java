@@ -173,14 +173,21 @@ public final class PartitionReader {
     }
 
     private @Nullable BatchInfo search(IndexQuery query, OffsetRange retained) throws IOException {
+        long version = version();
         IndexEntry found = first(query);
         found = found == null || found.endOffset() > retained.to() ? null : found;
         // A lost batch just before it might be the true answer, and retention must not trim that.
         long before = found == null ? retained.to() : found.baseOffset();
         if (before > query.offset()) {
             IndexEntry previous = new Walk(retained, before - 1).next();
-            if (query.selects(previous)) {
+            if (query.selects(previous) && version != version()) {
                 throw missing(retained, previous.baseOffset(), before);
+            } else if (query.selects(previous)) {
+                // Halving is misled by a run that also holds batches of a deleted partition with this id.
+                Walk walk = new Walk(retained, query.offset());
+                do {
+                    found = walk.next();
+                } while (!query.selects(found));
             }
         }
         return found == null ? null : found.info();
@@ -257,7 +264,8 @@ public final class PartitionReader {
                 if (record == null) {
                     throw missing(retained, served.baseOffset(), served.endOffset());
                 }
-                return replica.awaitsInstall(served) || served.endOffset() != batch.endOffset() ? null : record;
+                boolean isSame = served.endOffset() == batch.endOffset() && served.timeMillis() == batch.timeMillis();
+                return isSame && !replica.awaitsInstall(served) ? record : null;
             });
         } catch (Missing reported) {
             return null;

@@ -1,5 +1,12 @@
 package quire.storage.logstore;
 
+import quire.storage.BatchInfo;
+import quire.storage.disk.SimulatedDisk;
+import quire.storage.StoreConfig;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+import java.util.SplittableRandom;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -56,6 +63,79 @@ class ReturningIdTest {
             }
             workload.running().runFor(60_000);
         }
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("storage.seeds", 40));
+    }
+
+    /** The id returns again and again, while files are rewritten, runs are merged and the power fails. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void noReplicaEverServesAnEarlierLife(long seed) throws IOException {
+        var random = new SplittableRandom(seed);
+        var running = new RunningStore(new SimulatedDisk(), StoreConfig.tiny(1), random);
+        List<Long> life = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            Replica ahead = running.store.replica(0);
+            Replica behind = running.store.replica(1);
+            boolean isAway = random.nextBoolean();
+            for (int step = random.nextInt(60); step > 0; step--) {
+                // Its neighbours keep some of the files that hold its dead batches, and have others rewritten.
+                long id = random.nextBoolean() ? ID : 2 + random.nextInt(2);
+                Payload payload;
+                if (random.nextInt(12) == 0 && id != 2 && ahead.state().partition(id) != null) {
+                    payload = new Payload.DeletePartitions(List.of(id));
+                    life.removeIf(_ -> id == ID);
+                } else {
+                    Payload.Batch batch = new History(List.of()).batch(id, id == 3 ? 2000 : 200, random);
+                    Batches.stamp(batch.bytes(), ahead.state().nextOffset(id), 1);
+                    payload = batch;
+                    if (id == ID) {
+                        life.add(ahead.end());
+                    }
+                }
+                commit(payload, ahead);
+                if (!isAway) {
+                    commit(payload, behind);
+                }
+                running.runFor(random.nextInt(3) * 100);
+            }
+            if (isAway) {
+                for (OffsetRange range : StateDiff.rangesAdded(behind.state(), ahead.state())) {
+                    behind.storeCopies(readAll(ahead, range));
+                    running.runFor(random.nextInt(3) * 15_000);
+                }
+                behind.install(JournalState.decode(ahead.state().encode()));
+            }
+            running.runFor(random.nextBoolean() ? 300 : 30_000);
+            assertThat(running.damage).isEmpty();
+            if (random.nextBoolean()) {
+                running = new RunningStore(running.disk.afterPowerCut(random), StoreConfig.tiny(1), random);
+            }
+            for (int journal = 0; journal < 2; journal++) {
+                Replica replica = running.store.replica(journal);
+                replica.commit(replica.end());
+                assertThat(readAll(replica, new OffsetRange(ID, 0, replica.state().nextOffset(ID))))
+                        .map(CommittedBatch::timeMillis)
+                        .isEqualTo(life);
+                for (long millis : life) {
+                    assertThat(replica.firstBatchAfter(ID, 0, millis, 0))
+                            .extracting(BatchInfo::timeMillis)
+                            .isEqualTo(millis);
+                }
+            }
+        }
+    }
+
+    private static List<CommittedBatch> readAll(Replica replica, OffsetRange range) throws IOException {
+        List<CommittedBatch> batches = new ArrayList<>();
+        for (long from = range.from(); from < range.to(); from = batches.getLast().endOffset()) {
+            List<CommittedBatch> next = replica.read(new OffsetRange(range.partitionId(), from, range.to()), 1 << 20);
+            assertThat(next).isNotEmpty();
+            batches.addAll(next);
+        }
+        return batches;
     }
 
     private Payload nextBatch() {
