@@ -1,21 +1,23 @@
 # One unreadable sector kept a node from ever starting
 
-**How it showed.** A bad sector in one copy of the checkpoint, or past the log's end, failed every start.
+**How it showed.** A bad sector in one copy of the checkpoint, past the log's end, or in its last few seconds, failed every start.
 
 **Cause.** Recovery let any read error out, and read a megabyte ahead.
 
 **Fix.** A sound twin replaces an unreadable checkpoint. After an error the scanner reads no more than each record, and errors past the
-END are ignored. A sector that replay needs still fails the start, until an operator creates the file that the message names. Then it is a loss: the node takes a
-new disk id, and the segment is set aside.
+END are ignored.
 
-Reading zeros for it, as a running store does, would be wrong here: an unreadable end would pass for a torn write, and
-[errors that pass](read-errors-that-pass.md) would empty the store. So a device that gives neither checkpoint, or nothing of a segment, still fails the start.
+A sector that replay needs is another matter. Reading zeros for it, as a running store does, would make an unreadable end pass for a torn write, and
+[errors that pass](read-errors-that-pass.md) would empty the store. So the store opens in memory only, and changes nothing. The node doesn't register, so no election
+sees its shortened logs, but its voter runs, and it follows the metadata. It gives the sector up once each of its journals has a leader elsewhere, in metadata from
+after its own start, and that incarnation has answered it. Such a leader has all that was committed. The node then takes a new disk id, and sets the segment aside. The same goes for two
+unreadable checkpoint files. If the files can be read again first, it exits, and the next start has everything.
 
-**An attempt that failed.** At first the store took that loss by itself. When one sector failed for ten seconds on all three replicas as they started, each cut
-its log there, and the journal never had a leader again. Refusing to start had lost nothing. A number of tries, or a time, would only move that case. The
-store would have to hear from a controller that others have the messages, and it opens before the node can talk. That remains a known issue.
-The same attempt took an unreadable END for a loss, though nothing could follow it.
+**Attempts that failed.** At first the store took that loss at once. When one sector failed for ten seconds on all three replicas as they started, each cut
+its log there, and the journal never had a leader again. The second attempt refused to start until an operator allowed it. That also kept the node's voter
+out of a cold start, which needs all three. Believing the journal's row without asking its leader fails too: after an outage it still names the dead one.
 
-**Tests.** `BadSectorAtStartTest`, and `PassingReadErrorTest.nothingIsLostWhenASectorThatReplayNeeds…`.
+**Tests.** `PassingReadErrorTest`, and `BadSectorAtStartTest`, which also cuts the giving up short at every step.
 
-**Cost.** An operator's step for a sector that stays bad. Setting a segment aside copies up to 64 MiB during the start.
+**Cost.** Such a node is ready at least five seconds later. An error that lasts longer than that on one node costs it its disk id, though it might have passed, and with both checkpoint files
+a copy of everything. If a journal can't elect a leader without that disk, the whole node waits for the error to pass or for an operator, since the sector may hold the only copy.

@@ -17,5 +17,8 @@ no room even so, it deletes every checkpoint file but the one that it read.
 If a damaged pair can't be replaced for want of room, its one sound file goes on alone, until the space that it frees allows a new pair. Meanwhile
 the checkpoint has no second copy.
 
-**What is left.** With no sound file, or after a loss at the start, only a whole checkpoint will do. That waits for space if the disk filled before the
-reserve had grown. It is a known issue, with a test in the same class.
+**With no sound file,** or after a loss at the start, the store still waited for room for a whole pair. Now it keeps the better file, and writes a single new one in the other's space. It deletes
+neither while a read error hides which is the better. If nothing fits, it appends to the damaged files after all: a restart would lose the state either way, and only checkpoints free space.
+
+**A lone file's damage went unseen** until a restart, since the check compared it with itself. So did the same damage in both. The check now verifies the frames' checksums
+(`FrameCheck`), over the same 256 KiB at each checkpoint.

@@ -1,7 +1,7 @@
 package quire.storage;
 
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import quire.model.Entry;

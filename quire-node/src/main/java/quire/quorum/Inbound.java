@@ -87,11 +87,18 @@ final class Inbound {
                 : request.toBuilder().clearCandidateLastEntry().build();
         // Ratis's candidates ignore voters that show an empty log. The gate makes their votes safe,
         // and we may need them.
-        RequestVoteReplyProto reply = server.requestVote(shown).toBuilder().clearLastEntry().build();
+        RequestVoteReplyProto reply =
+                server.requestVote(shown).toBuilder().clearLastEntry().build();
         // A power cut can undo Ratis's renaming of the term file, on several voters at once. Of three, each then learns
         // the term from whoever holds an entry of it. Of more, that one may be away.
-        if (reply.getServerReply().getSuccess() && !request.getPreVote() && keeper.survey().majority() > 2) {
-            ChecksummedFile.flush(log.division().getRaftStorage().getStorageDir().getCurrentDir().toPath());
+        if (reply.getServerReply().getSuccess()
+                && !request.getPreVote()
+                && keeper.survey().majority() > 2) {
+            ChecksummedFile.flush(log.division()
+                    .getRaftStorage()
+                    .getStorageDir()
+                    .getCurrentDir()
+                    .toPath());
         }
         return reply;
     }

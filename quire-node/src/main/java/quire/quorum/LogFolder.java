@@ -28,7 +28,8 @@ final class LogFolder {
             return;
         }
         ChecksummedFile.flush(path);
-        // The group's folder also names a snapshot that has just arrived, without which the next entries follow nothing.
+        // The group's folder also names a snapshot that has just arrived, without which the next entries follow
+        // nothing.
         Path group = path.toAbsolutePath().resolveSibling("");
         ChecksummedFile.flush(group);
         if (flushed == null) {

@@ -1,6 +1,5 @@
 package quire.quorum;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.FileInputStream;
@@ -16,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -94,8 +94,8 @@ record SegmentFile(Path path, long firstIndex, long lastIndex) {
                 }
                 int next = entryAt + length + Integer.BYTES;
                 if (next > bytes.length || !checksumMatches(bytes, at, entryAt + length)) {
-                    boolean isLast = next >= written
-                            || lacksSector(bytes, entryAt - 1) && !mayHoldLaterEntry(bytes, at, index);
+                    boolean isLast =
+                            next >= written || lacksSector(bytes, entryAt - 1) && !mayHoldLaterEntry(bytes, at, index);
                     return broken(isLast, end, at);
                 }
                 LogEntryProto entry = LogEntryProto.parser().parseFrom(bytes, entryAt, length);

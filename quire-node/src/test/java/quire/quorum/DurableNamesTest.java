@@ -47,7 +47,9 @@ class DurableNamesTest {
                         .map(Flush::path)
                         .contains(segment.getParent());
                 for (Path folder = segment.getParent(); folder.startsWith(root); folder = folder.resolveSibling("")) {
-                    assertThat(flushes.subList(0, flushes.indexOf(own.get(1)))).map(Flush::path).contains(folder);
+                    assertThat(flushes.subList(0, flushes.indexOf(own.get(1))))
+                            .map(Flush::path)
+                            .contains(folder);
                 }
             }
         });
@@ -57,8 +59,12 @@ class DurableNamesTest {
     void amongFiveAMajorityHaveMadeTheTermDurableBeforeAnyEntryOfItIsWritten() throws IOException {
         List<Flush> flushes = flushesIn(5, Voters::found);
 
-        List<Flush> beforeEntries = flushes.stream().takeWhile(flush -> !flush.isOf("log_")).toList();
-        assertThat(beforeEntries.stream().filter(flush -> flush.isOf("current")).map(Flush::path).distinct())
+        List<Flush> beforeEntries =
+                flushes.stream().takeWhile(flush -> !flush.isOf("log_")).toList();
+        assertThat(beforeEntries.stream()
+                        .filter(flush -> flush.isOf("current"))
+                        .map(Flush::path)
+                        .distinct())
                 .as("voters besides the leader")
                 .hasSizeGreaterThanOrEqualTo(2);
     }

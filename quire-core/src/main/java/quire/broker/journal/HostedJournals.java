@@ -257,7 +257,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
 
     @Override
     public void failed(IOException cause) {
-        stopNode.accept("writing to the disk failed (" + cause.getMessage()
+        stopNode.accept("the disk failed (" + cause.getMessage()
                 + "); check the disk, then start the node again and it will catch up");
     }
 }

@@ -1,6 +1,5 @@
 package quire.broker.metadata;
 
-import quire.model.Member;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ChangeSet;
 import quire.model.ClusterState;
+import quire.model.Member;
 import quire.model.Ticks;
 import quire.protocol.ControlMessage.Backlog;
 import quire.protocol.ControlMessage.FirstPull;

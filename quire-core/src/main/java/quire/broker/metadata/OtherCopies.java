@@ -1,12 +1,12 @@
 package quire.broker.metadata;
 
-import java.util.List;
-import quire.model.Network;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Member;
+import quire.model.Network;
 import quire.protocol.ControlMessage.Knock;
 
 /**

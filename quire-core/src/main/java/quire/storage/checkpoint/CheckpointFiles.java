@@ -221,7 +221,8 @@ public final class CheckpointFiles {
         if (names.isEmpty()) {
             throw new DiskFullException("there is no room for a whole checkpoint");
         }
-        // Even a damaged file goes on, since waiting would neither mend it nor free any room. The next check finds it again.
+        // Even a damaged file goes on, since waiting would neither mend it nor free any room. The next check finds it
+        // again.
         for (String name : names) {
             // What followed a bad frame must not come to follow a new one.
             disk.truncate(name, length);
@@ -313,7 +314,8 @@ public final class CheckpointFiles {
             return false;
         }
         String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
-        List<String> targets = copies.stream().map(copy -> stem + "-" + copy + ".checkpoint").toList();
+        List<String> targets =
+                copies.stream().map(copy -> stem + "-" + copy + ".checkpoint").toList();
         try {
             for (String name : targets) {
                 disk.create(name);

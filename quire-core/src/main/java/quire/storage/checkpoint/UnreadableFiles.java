@@ -51,7 +51,10 @@ public final class UnreadableFiles {
 
     /** The files that an operator has yet to create, if the store is to go on without asking other replicas. */
     public List<String> missingLeaves() {
-        return names.stream().map(name -> LEAVE + name).filter(leave -> !listing.containsKey(leave)).toList();
+        return names.stream()
+                .map(name -> LEAVE + name)
+                .filter(leave -> !listing.containsKey(leave))
+                .toList();
     }
 
     public boolean canAllBeRead() throws IOException {

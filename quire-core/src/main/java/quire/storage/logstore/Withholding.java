@@ -44,9 +44,9 @@ final class Withholding {
         return opening == null
                 ? List.of()
                 : List.of(("it can't read part of %s, which may hold acknowledged messages, and changes nothing until"
-                                        + " other nodes lead all its journals. To go on without them, see \"Lost disk\" in"
-                                        + " the runbook, and create %s")
-                                .formatted(unreadable, String.join(", ", unreadable.missingLeaves())));
+                                + " other nodes lead all its journals. To go on without them, see \"Lost disk\" in"
+                                + " the runbook, and create %s")
+                        .formatted(unreadable, String.join(", ", unreadable.missingLeaves())));
     }
 
     void allowGivingUp() {

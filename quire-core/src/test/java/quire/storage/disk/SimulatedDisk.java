@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -89,6 +90,8 @@ public final class SimulatedDisk implements Disk {
     private long changes;
     private boolean readsFail;
     private long failFromChange = Long.MAX_VALUE;
+    private long opensAllowed;
+    private long opensToRefuse;
 
     /** The disk as the next process finds it after a kill, with its page cache; or a copy to be put back later. */
     public synchronized SimulatedDisk copy() {
@@ -126,6 +129,19 @@ public final class SimulatedDisk implements Disk {
     /** Allows this many more changes, and fails all after them. */
     public synchronized void failAfter(long allowedChanges) {
         failFromChange = changes + allowedChanges;
+    }
+
+    /** Descriptors run out for a while. Any call but a deletion or a renaming may need one. */
+    public synchronized void refuseOpens(long afterCalls, long count) {
+        opensAllowed = afterCalls;
+        opensToRefuse = count;
+    }
+
+    private void open(String name) throws FileSystemException {
+        if (opensToRefuse > 0 && opensAllowed-- <= 0) {
+            opensToRefuse--;
+            throw new FileSystemException(name, null, "Too many open files");
+        }
     }
 
     /** Files can grow until they total this. Lowering it is like someone else filling the disk. */
@@ -233,11 +249,13 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public synchronized void create(String name) throws IOException {
+        open(name);
         relink(new Relink(null, name, new Inode()));
     }
 
     @Override
     public synchronized void write(String name, long position, ByteBuffer bytes) throws IOException {
+        open(name);
         change();
         Inode file = existing(name);
         long growth = position + bytes.remaining() - file.cached.length;
@@ -253,6 +271,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public synchronized void read(String name, long position, ByteBuffer into) throws IOException {
+        open(name);
         long unreadable = existing(name).unreadablePosition;
         if (readsFail || position <= unreadable && unreadable < position + into.remaining()) {
             throw new IOException("Input/output error");
@@ -265,6 +284,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public synchronized void sync(String name) throws IOException {
+        open(name);
         change();
         Inode file = existing(name);
         file.unflushed.forEach(write -> file.flushed.put(write.position, write.bytes, 0, write.bytes.length));
@@ -273,6 +293,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public synchronized void syncDirectory() throws IOException {
+        open(".");
         change();
         unflushedLinks.forEach(link -> apply(link, flushedFiles));
         unflushedLinks.clear();

@@ -1,10 +1,10 @@
 package quire.storage.logstore;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;

@@ -1,6 +1,5 @@
 package quire.storage.logstore;
 
-import quire.storage.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Payload;
+import quire.storage.Store;
 import quire.storage.Store.Space;
 import quire.storage.StoreConfig;
 import quire.storage.disk.ReservedSpaceDisk;

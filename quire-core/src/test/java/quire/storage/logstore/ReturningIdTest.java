@@ -1,17 +1,14 @@
 package quire.storage.logstore;
 
-import quire.storage.BatchInfo;
-import quire.storage.disk.SimulatedDisk;
-import quire.storage.StoreConfig;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
-import java.util.SplittableRandom;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
@@ -20,7 +17,10 @@ import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.partition.JournalState;
 import quire.partition.StateDiff;
+import quire.storage.BatchInfo;
 import quire.storage.Replica;
+import quire.storage.StoreConfig;
+import quire.storage.disk.SimulatedDisk;
 
 /** A follower is away while a partition is deleted, and while its id returns from offset 0. */
 class ReturningIdTest {
@@ -116,7 +116,8 @@ class ReturningIdTest {
             for (int journal = 0; journal < 2; journal++) {
                 Replica replica = running.store.replica(journal);
                 replica.commit(replica.end());
-                assertThat(readAll(replica, new OffsetRange(ID, 0, replica.state().nextOffset(ID))))
+                assertThat(readAll(
+                                replica, new OffsetRange(ID, 0, replica.state().nextOffset(ID))))
                         .map(CommittedBatch::timeMillis)
                         .isEqualTo(life);
                 for (long millis : life) {
@@ -130,7 +131,9 @@ class ReturningIdTest {
 
     private static List<CommittedBatch> readAll(Replica replica, OffsetRange range) throws IOException {
         List<CommittedBatch> batches = new ArrayList<>();
-        for (long from = range.from(); from < range.to(); from = batches.getLast().endOffset()) {
+        for (long from = range.from();
+                from < range.to();
+                from = batches.getLast().endOffset()) {
             List<CommittedBatch> next = replica.read(new OffsetRange(range.partitionId(), from, range.to()), 1 << 20);
             assertThat(next).isNotEmpty();
             batches.addAll(next);

@@ -1,10 +1,10 @@
 package quire.simulator.scenarios;
 
-import java.util.stream.Stream;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quire.simulator.SimulatedNode;
 
