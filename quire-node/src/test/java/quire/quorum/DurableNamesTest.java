@@ -46,7 +46,9 @@ class DurableNamesTest {
                 assertThat(flushes.subList(flushes.indexOf(own.getFirst()), flushes.indexOf(own.get(1))))
                         .map(Flush::path)
                         .contains(segment.getParent());
-                for (Path folder = segment.getParent(); folder.startsWith(root); folder = folder.resolveSibling("")) {
+                for (Path folder = segment.resolveSibling("");
+                        folder.startsWith(root);
+                        folder = folder.resolveSibling("")) {
                     assertThat(flushes.subList(0, flushes.indexOf(own.get(1))))
                             .map(Flush::path)
                             .contains(folder);
