@@ -7,7 +7,7 @@ table, or its partition moved.
 before its neighbours' silent producers did, and a handoff made all its rows look new, and left out all but 8,192.
 
 **Fix.**
-- Silent rows go first, and a handoff carries their ages.
+- A handoff carries its rows' ages.
 - A partition notes where its evicted producers last wrote, and the range of their ids, in at most eight `ForgottenStretch`es. Stretches
   are joined rather than dropped while a producer in them may be retrying. Rows that don't fit a handoff become stretches too.
 - A batch from an unknown producer in such a range, at sequence 0 too, waits while the leader reads those stretches (`LogSearches`). A search
@@ -30,7 +30,7 @@ neither yes nor no. That costs a Java producer its delivery timeout; the simulat
   A search's first 512 KiB now skip that pace, though tenants still take turns.
 - An evicted producer could skip a batch although the search had found its last one. It is now held to that, like one that is remembered.
 - A stretch was dropped after 15 minutes, so a later retry was stored twice. Stretches are now joined for a day, while two fit in 4,096 offsets. Beyond that, a producer
-  that came back would wait for hours of log to be read, and refusing it would stop an honest client, so a retry that late can still be a duplicate.
+  that came back would wait for hours of log to be read, and refusing it would stop an honest client, so a retry that late [is looked for by its timestamp](a-very-late-retry.md).
 
 **What is left.** If the row is evicted *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
 tells that retry from a new batch. Any number of producers can be in that state, so every way out gives up something else:

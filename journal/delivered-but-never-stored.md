@@ -34,5 +34,4 @@ Java's clients of 2.1 to 2.3 fitted that description too, and keep five batches 
 
 **What is left.** The rule trusts a client to send its oldest batch first. One that sends a later batch twice in a row, on one connection, to a partition that has
 nothing left to compare it with, looks exactly like one whose earlier batches were all answered.
-What kafkajs does after a real fault is a known issue, with two tests in `ForgottenProducerTest`. Comparing a repeat's contents with its original's would catch a reused
-sequence, but would need a digest of each remembered batch, and wasn't built.
+What kafkajs does after a real fault [has its own entry](other-messages-under-a-stored-sequence.md).

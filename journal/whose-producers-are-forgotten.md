@@ -24,4 +24,5 @@ equal share can lose young rows, if it holds over a quarter of the table or if f
 Replicas may differ on who owns a partition, since their catalogs lag, so the entry names partitions and a position for
 each. The highest forgotten id is now a number of the partition, which costs 8 bytes for each one that has been written.
 
-**Later.** That gap proved worse than it looked, and [the rule has changed](a-live-producer-forgotten.md).
+**Later.** That gap proved worse than it looked, and [the rule has changed](a-live-producer-forgotten.md). For a while the silent went first, whoever's
+they were, which let a flood push out a smaller tenant's. The quarter is back (`ProducerEvictionTest`), since a search now finds the large tenant's own.

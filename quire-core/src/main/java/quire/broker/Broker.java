@@ -60,14 +60,21 @@ public interface Broker {
      * Like {@link #append}, for a client's batch.
      *
      * @param wentBackInEpoch as the {@link Resends} of its connection has it, or {@link #CANNOT_GO_BACK}
+     * @param reusesSequences whether its client may give a stored batch's sequence to other messages, which are then appended
      */
-    default void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
+    default void produce(
+            Topic topic,
+            int partition,
+            byte[] batch,
+            int wentBackInEpoch,
+            boolean reusesSequences,
+            Consumer<AppendResult> done) {
         append(topic, partition, batch, ANY_OFFSET, done);
     }
 
     int NO_EPOCH = -1;
 
-    /** For a client that a refusal would harm. If it may have been forgotten, its batch is taken for its oldest. */
+    /** For a client that a refusal would harm. If nothing is left of its last batch, this one is taken for its oldest. */
     int CANNOT_GO_BACK = -2;
 
     /** Gives one result for each command, once {@link #cluster} shows their effect. Never fails. */

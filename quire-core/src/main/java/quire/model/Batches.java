@@ -3,6 +3,8 @@ package quire.model;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
  * Reads the header of one Kafka record batch (magic 2), which is all that the core needs of it. Big-endian.
@@ -61,6 +63,27 @@ public final class Batches {
 
     public static int baseSequence(byte[] batch) {
         return (int) INT.get(batch, 53);
+    }
+
+    /** What {@link #isCopyOf} needs to know of a batch: its checksum, and the low half of its base timestamp. */
+    public static long fingerprint(byte[] batch) {
+        return (long) (int) INT.get(batch, 17) << 32 | Integer.toUnsignedLong((int) INT.get(batch, 31));
+    }
+
+    /** Whether a whole batch has the same producer, sequence and records as another. kafkajs stamps a retry afresh, so its time may have moved. */
+    public static boolean isCopyOf(byte[] batch, long fingerprint) {
+        int checksum = (int) (fingerprint >> 32);
+        if ((int) INT.get(batch, 17) == checksum) {
+            return true;
+        }
+        int lateMillis = (int) INT.get(batch, 31) - (int) fingerprint;
+        byte[] header = Arrays.copyOf(batch, HEADER_BYTES);
+        LONG.set(header, 27, (long) LONG.get(batch, 27) - lateMillis);
+        LONG.set(header, 35, maxTimestamp(batch) - lateMillis);
+        var crc = new CRC32C();
+        crc.update(header, 21, HEADER_BYTES - 21);
+        crc.update(batch, HEADER_BYTES, batch.length - HEADER_BYTES);
+        return (int) crc.getValue() == checksum;
     }
 
     public static void stamp(byte[] batch, long baseOffset, int leaderEpoch) {

@@ -1,13 +1,22 @@
 package quire.model;
 
 /**
- * A stretch of a partition that holds the latest batches of some producers which its journal had no room to remember.
+ * A stretch of a partition that holds the latest batches of some producers which its journal has forgotten.
  *
  * @param timeMillis the journal time of the last of them
  * @param resumed those of them that hadn't written every sequence from zero without being forgotten
+ * @param maxTimestamp the greatest that they have put on a message
+ * @param isOld whether they have been silent for longer than clients retry by default. It may then be very long.
  */
 public record ForgottenStretch(
-        long startOffset, long endOffset, long lowestProducer, long highestProducer, long timeMillis, Resumed resumed) {
+        long startOffset,
+        long endOffset,
+        long lowestProducer,
+        long highestProducer,
+        long timeMillis,
+        Resumed resumed,
+        long maxTimestamp,
+        boolean isOld) {
 
     /** @param shortestRun each of these producers had written at least so many records without a gap */
     public record Resumed(long lowestProducer, long highestProducer, int shortestRun) {
@@ -46,12 +55,26 @@ public record ForgottenStretch(
                 Math.min(lowestProducer, other.lowestProducer),
                 Math.max(highestProducer, other.highestProducer),
                 Math.max(timeMillis, other.timeMillis),
-                resumed.joinedTo(other.resumed));
+                resumed.joinedTo(other.resumed),
+                Math.max(maxTimestamp, other.maxTimestamp),
+                isOld && other.isOld);
+    }
+
+    public ForgottenStretch asOld() {
+        return new ForgottenStretch(
+                startOffset, endOffset, lowestProducer, highestProducer, timeMillis, resumed, maxTimestamp, true);
     }
 
     public ForgottenStretch withClockAhead(long millis) {
         return new ForgottenStretch(
-                startOffset, endOffset, lowestProducer, highestProducer, timeMillis + millis, resumed);
+                startOffset,
+                endOffset,
+                lowestProducer,
+                highestProducer,
+                timeMillis + millis,
+                resumed,
+                maxTimestamp,
+                isOld);
     }
 
     public void write(ByteWriter out) {
@@ -60,11 +83,20 @@ public record ForgottenStretch(
                 .int64(lowestProducer)
                 .int64(highestProducer)
                 .int64(timeMillis)
-                .struct(resumed, Resumed::write);
+                .struct(resumed, Resumed::write)
+                .int64(maxTimestamp)
+                .bool(isOld);
     }
 
     public static ForgottenStretch read(ByteReader in) {
         return new ForgottenStretch(
-                in.int64(), in.int64(), in.int64(), in.int64(), in.int64(), in.struct(Resumed::read));
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.int64(),
+                in.struct(Resumed::read),
+                in.int64(),
+                in.bool());
     }
 }

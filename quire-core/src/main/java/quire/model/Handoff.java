@@ -18,20 +18,21 @@ public record Handoff(
         List<ForgottenStretch> forgotten) {
 
     /**
-     * @param batches its latest, two numbers each, as in the journal's table of producers
+     * @param batches its latest, three numbers each, as in the journal's table of producers
      * @param run how many records it has written without a gap
      */
-    public record Producer(long id, int epoch, List<Long> batches, int run, long silentMillis) {
+    public record Producer(long id, int epoch, List<Long> batches, int run, long silentMillis, long maxTimestamp) {
         void write(ByteWriter out) {
             out.int64(id)
                     .int32(epoch)
                     .list(batches, (item, o) -> o.int64(item))
                     .int32(run)
-                    .int64(silentMillis);
+                    .int64(silentMillis)
+                    .int64(maxTimestamp);
         }
 
         static Producer read(ByteReader in) {
-            return new Producer(in.int64(), in.int32(), in.list(ByteReader::int64), in.int32(), in.int64());
+            return new Producer(in.int64(), in.int32(), in.list(ByteReader::int64), in.int32(), in.int64(), in.int64());
         }
     }
 
@@ -42,7 +43,7 @@ public record Handoff(
 
     /** Roughly the encoded size. */
     public int sizeBytes() {
-        return 64 + 64 * (history.size() + forgotten.size()) + 112 * producers.size();
+        return 64 + 64 * (history.size() + forgotten.size()) + 160 * producers.size();
     }
 
     public void write(ByteWriter out) {

@@ -4,16 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import quire.model.ForgottenStretch;
 
-/** Keeps a partition's list of {@link ForgottenStretch}es short, without losing track of a producer that may yet retry. */
+/** Keeps a partition's list of {@link ForgottenStretch}es short, without losing track of a producer whose messages are retained. */
 final class ForgottenStretches {
     static final int MAX_KEPT = 8;
 
-    /** A stretch of so many offsets is quick to search, so it is worth keeping for a retry that no default allows. */
-    private static final int SHORT_OFFSETS = 4096;
+    /** A stretch of so many offsets is quick to search, so it is worth searching for a retry that no default allows. */
+    static final int SHORT_OFFSETS = 4096;
 
     private ForgottenStretches() {}
 
-    /** A partition forgets its producers in the order in which they last wrote, so the list is in the order of offsets. */
+    /** A partition forgets its producers in the order in which they last wrote, so the list is in the order of offsets. Only the first can be old. */
     static List<ForgottenStretch> with(
             List<ForgottenStretch> before, long producerId, ProducerHistory forgotten, long nowMillis) {
         List<ForgottenStretch> stretches = new ArrayList<>(before);
@@ -25,18 +25,26 @@ final class ForgottenStretches {
                 forgotten.timeMillis(),
                 forgotten.run() >= forgotten.nextSequence()
                         ? ForgottenStretch.Resumed.NONE
-                        : new ForgottenStretch.Resumed(producerId, producerId, forgotten.run())));
-        stretches.removeIf(stretch -> nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS);
+                        : new ForgottenStretch.Resumed(producerId, producerId, forgotten.run()),
+                forgotten.maxTimestamp(),
+                false));
+        List<ForgottenStretch> old = new ArrayList<>();
+        while (!stretches.isEmpty()
+                && (stretches.getFirst().isOld()
+                        || nowMillis - stretches.getFirst().timeMillis() >= ProducerEviction.LIFETIME_MILLIS)) {
+            old.add(stretches.removeFirst());
+        }
         if (stretches.size() > MAX_KEPT) {
             int closest = closestPair(stretches);
             if (lengthOfPair(stretches, closest) > SHORT_OFFSETS
                     && nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {
-                stretches.removeFirst();
+                old.add(stretches.removeFirst());
             } else {
                 ForgottenStretch next = stretches.remove(closest + 1);
                 stretches.set(closest, stretches.get(closest).joinedTo(next));
             }
         }
+        old.stream().reduce(ForgottenStretch::joinedTo).ifPresent(joined -> stretches.addFirst(joined.asOld()));
         return List.copyOf(stretches);
     }
 

@@ -194,6 +194,11 @@ public final class Partition {
             worthTrimming = trim.bytesJudged() < bytesEver;
             startOffset = trim.startOffset();
             startEpoch = Math.max(startEpoch, trim.startEpoch());
+            if (!forgottenStretches.isEmpty()
+                    && forgottenStretches.getFirst().isOld()
+                    && forgottenStretches.getFirst().endOffset() <= firstRetainedOffset()) {
+                forgottenStretches = List.copyOf(forgottenStretches.subList(1, forgottenStretches.size()));
+            }
         }
     }
 

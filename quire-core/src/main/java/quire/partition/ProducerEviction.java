@@ -14,10 +14,11 @@ import quire.model.Payload.ProducerCutoff;
 
 /**
  * Chooses the producers that a journal forgets. A forgotten producer's retry takes a search of the log, so no tenant may
- * push out another's that could still be retrying. When the table is full, each of these steps gives only what the ones before it could not:
+ * push out another's. When the table is full, each of these steps gives only what the ones before it could not:
  *
  * <ol>
  *   <li>producers of deleted topics, and of pieces that their partitions have left behind;
+ *   <li>what any tenant holds beyond a quarter of the table;
  *   <li>producers that have been silent for longer than clients go on retrying;
  *   <li>the oldest of the tenants that hold most, down to a common level.
  * </ol>
@@ -78,8 +79,9 @@ public final class ProducerEviction {
             ProducerTable table, int limit, long nowMillis, LongFunction<@Nullable String> tenantOf) {
         var eviction = new ProducerEviction(table, tenantOf, table.size() - (limit - limit / 8));
         eviction.evict(eviction.deleted, eviction.deleted.kept);
+        eviction.levelDownTo(limit / 4);
         eviction.evictSilent(nowMillis - RETRY_MILLIS);
-        eviction.levelDown();
+        eviction.levelDownTo(0);
         return eviction.cutoffs();
     }
 
@@ -93,10 +95,10 @@ public final class ProducerEviction {
         excess -= count;
     }
 
-    /** Cuts every tenant to the highest level that removes the excess. */
-    private void levelDown() {
+    /** Cuts every tenant to the highest level that removes the excess, but not below the floor. */
+    private void levelDownTo(int floor) {
         Collection<Share> shares = byTenant.values();
-        int low = 0;
+        int low = floor;
         int high = rows.size();
         while (low < high) {
             int level = (low + high + 1) >>> 1;
@@ -116,13 +118,14 @@ public final class ProducerEviction {
 
     private void evictSilent(long beforeMillis) {
         for (Row row : rows) {
-            if (excess > 0 && row.timeMillis() < beforeMillis && row.share() != deleted) {
+            if (row.share().passed++ >= row.share().evicted && excess > 0 && row.timeMillis() < beforeMillis) {
                 evict(row.share(), 1);
             }
         }
     }
 
     private List<ProducerCutoff> cutoffs() {
+        byPartition.values().forEach(share -> share.passed = 0);
         Map<Long, ProducerCutoff> cutoffs = new LinkedHashMap<>();
         for (Row row : rows) {
             if (row.share().passed++ < row.share().evicted) {

@@ -13,10 +13,13 @@ import quire.model.Handoff;
  * @param position of the entry with the latest batch
  * @param timeMillis that entry's journal time
  * @param run how many records it has written without a gap in their sequence, up to {@link #LONGEST_RUN}
- * @param batches oldest first, two numbers each: base sequence and record count packed together, then base offset
+ * @param maxTimestamp the greatest that it has put on a message
+ * @param batches oldest first, three numbers each: base sequence and record count packed together, base offset, and
+ *     {@link Batches#fingerprint}
  */
-record ProducerHistory(short epoch, long position, long timeMillis, int run, long[] batches) {
+record ProducerHistory(short epoch, long position, long timeMillis, int run, long maxTimestamp, long[] batches) {
     static final int BATCHES_KEPT = 5;
+    static final int BATCH_WORDS = 3;
     static final long NOT_SEEN = -1;
 
     /** Sequences wrap, so one that is further back than this is taken to be ahead. */
@@ -25,15 +28,19 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
     static ProducerHistory after(@Nullable ProducerHistory before, byte[] batch, long position, long timeMillis) {
         short epoch = Batches.producerEpoch(batch);
         long[] earlier = before == null || before.epoch != epoch ? new long[0] : before.batches;
-        int kept = Math.min(earlier.length, 2 * (BATCHES_KEPT - 1));
-        long[] batches = new long[kept + 2];
+        int kept = Math.min(earlier.length, BATCH_WORDS * (BATCHES_KEPT - 1));
+        long[] batches = new long[kept + BATCH_WORDS];
         System.arraycopy(earlier, earlier.length - kept, batches, 0, kept);
         batches[kept] = sequences(batch);
         batches[kept + 1] = Batches.baseOffset(batch);
+        batches[kept + 2] = Batches.fingerprint(batch);
         boolean follows =
                 before != null && before.epoch == epoch && before.nextSequence() == Batches.baseSequence(batch);
         long run = (before != null && follows ? before.run : 0L) + Batches.recordCount(batch);
-        return new ProducerHistory(epoch, position, timeMillis, (int) Math.min(run, LONGEST_RUN), batches);
+        long maxTimestamp =
+                Math.max(before == null ? Long.MIN_VALUE : before.maxTimestamp, Batches.maxTimestamp(batch));
+        return new ProducerHistory(
+                epoch, position, timeMillis, (int) Math.min(run, LONGEST_RUN), maxTimestamp, batches);
     }
 
     /**
@@ -47,31 +54,51 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
                 .mapToInt(each -> each.provenRun(Batches.producerId(latest), alone.nextSequence()))
                 .min()
                 .orElse(0);
-        return new ProducerHistory(alone.epoch, 0, 0, Math.max(run, alone.run), alone.batches);
+        return new ProducerHistory(alone.epoch, 0, 0, Math.max(run, alone.run), alone.maxTimestamp, alone.batches);
     }
 
     static ProducerHistory handedOff(Handoff.Producer producer, long position, long nowMillis) {
         long[] batches = producer.batches().stream().mapToLong(Long::longValue).toArray();
         return new ProducerHistory(
-                (short) producer.epoch(), position, nowMillis - producer.silentMillis(), producer.run(), batches);
+                (short) producer.epoch(),
+                position,
+                nowMillis - producer.silentMillis(),
+                producer.run(),
+                producer.maxTimestamp(),
+                batches);
     }
 
     Handoff.Producer toHandOff(long producerId, long nowMillis) {
         return new Handoff.Producer(
-                producerId, epoch, Arrays.stream(batches).boxed().toList(), run, Math.max(0, nowMillis - timeMillis));
+                producerId,
+                epoch,
+                Arrays.stream(batches).boxed().toList(),
+                run,
+                Math.max(0, nowMillis - timeMillis),
+                maxTimestamp);
     }
 
     long latestOffset() {
-        return batches[batches.length - 1];
+        return batches[batches.length - BATCH_WORDS + 1];
     }
 
     long endOffset() {
-        return latestOffset() + (int) batches[batches.length - 2];
+        return latestOffset() + (int) batches[batches.length - BATCH_WORDS];
     }
 
     /** Whether the batch starts before the next sequence. */
     boolean hasPassed(byte[] batch) {
         return recordsSince(batch) > 0 && recordsSince(batch) <= LONGEST_RUN;
+    }
+
+    /** Whether the batch leaves no gap after one of these. Once sequences have been reused, the latest needn't be the furthest. */
+    boolean hasReached(byte[] batch) {
+        for (int i = 0; i < batches.length; i += BATCH_WORDS) {
+            if (((sequenceAfter(batches[i]) - Batches.baseSequence(batch)) & Integer.MAX_VALUE) <= LONGEST_RUN) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** For a batch that it has passed: whether all the sequence numbers since its first are stored. */
@@ -85,8 +112,8 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
 
     /** The base offset that an earlier copy of this batch was given, or {@link #NOT_SEEN}. */
     long offsetOfOriginal(byte[] batch) {
-        for (int i = 0; i < batches.length; i += 2) {
-            if (batches[i] == sequences(batch)) {
+        for (int i = 0; i < batches.length; i += BATCH_WORDS) {
+            if (batches[i] == sequences(batch) && Batches.isCopyOf(batch, batches[i + 2])) {
                 return batches[i + 1];
             }
         }
@@ -106,8 +133,11 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
 
     /** Sequences wrap to zero after the largest int. */
     int nextSequence() {
-        long last = batches[batches.length - 2];
-        return ((int) (last >>> 32) + (int) last) & Integer.MAX_VALUE;
+        return sequenceAfter(batches[batches.length - BATCH_WORDS]);
+    }
+
+    private static int sequenceAfter(long sequences) {
+        return ((int) (sequences >>> 32) + (int) sequences) & Integer.MAX_VALUE;
     }
 
     private static long sequences(byte[] batch) {

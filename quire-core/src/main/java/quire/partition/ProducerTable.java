@@ -34,7 +34,8 @@ import quire.model.Payload.ProducerCutoff;
  *    3 time      that entry's journal time; from a handoff, as long before it as the producer had been silent
  *    4 shape     the producer's epoch in the high half, then 16 bits each for the row's rank and its length
  *    5 run       as in {@link ProducerHistory}
- *    6 batches   as in {@link ProducerHistory}
+ *    6 timestamp its greatest, as in {@link ProducerHistory}
+ *    7 batches   as in {@link ProducerHistory}
  * </pre>
  *
  * <p>The rows from a handoff all have one position. Their ranks, from 1, let the oldest go without the rest. Other rows have 0.
@@ -46,9 +47,10 @@ public final class ProducerTable {
     private static final int TIME = 3;
     private static final int SHAPE = 4;
     private static final int RUN = 5;
-    private static final int BATCHES = 6;
-    private static final int SHORTEST_ROW = BATCHES + 2;
-    private static final int LONGEST_ROW = BATCHES + 2 * ProducerHistory.BATCHES_KEPT;
+    private static final int MAX_TIMESTAMP = 6;
+    private static final int BATCHES = 7;
+    private static final int SHORTEST_ROW = BATCHES + ProducerHistory.BATCH_WORDS;
+    private static final int LONGEST_ROW = BATCHES + ProducerHistory.BATCH_WORDS * ProducerHistory.BATCHES_KEPT;
     private static final int LENGTH_MASK = 0xFFFF;
     private static final long OUT_OF_DATE = -1;
 
@@ -95,6 +97,7 @@ public final class ProducerTable {
                 words[row + POSITION],
                 words[row + TIME],
                 (int) words[row + RUN],
+                words[row + MAX_TIMESTAMP],
                 Arrays.copyOfRange(words, row + BATCHES, row + lengthOf(row)));
     }
 
@@ -125,6 +128,7 @@ public final class ProducerTable {
         words[end + TIME] = history.timeMillis();
         words[end + SHAPE] = (long) history.epoch() << 32 | (long) rank << 16 | length;
         words[end + RUN] = history.run();
+        words[end + MAX_TIMESTAMP] = history.maxTimestamp();
         System.arraycopy(history.batches(), 0, words, end + BATCHES, history.batches().length);
         adoptRow(length);
     }
@@ -284,7 +288,7 @@ public final class ProducerTable {
         if (length < SHORTEST_ROW
                 || length > LONGEST_ROW
                 || length > limit - end
-                || (length - BATCHES) % 2 != 0
+                || (length - BATCHES) % ProducerHistory.BATCH_WORDS != 0
                 || words[end + POSITION] < 0) {
             throw new MalformedException("a producer's row is misshapen");
         }

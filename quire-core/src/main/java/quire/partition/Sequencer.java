@@ -33,6 +33,9 @@ public final class Sequencer {
     /** It can be judged only once these have been searched for its producer's latest batch. */
     public record MayBeForgotten(List<ForgottenStretch> stretches) implements Verdict {}
 
+    /** It is as old as what long-forgotten producers wrote before this offset, so its original may be there. */
+    public record MayBeLate(long endOffset) implements Verdict {}
+
     public enum Refusal implements Verdict {
         /** It is early or, if its producer has gone back to it, out of order. */
         DOES_NOT_FOLLOW,
@@ -46,9 +49,15 @@ public final class Sequencer {
      * What else is known of a batch's producer.
      *
      * @param hasGoneBack whether this is its oldest unanswered batch
+     * @param reusesSequences whether it may give a stored batch's sequence to other messages, and stamp a retry afresh
+     * @param isNotInLog whether a search for this batch's original has ended without it
      * @param recalled null unless the log has been searched since it last wrote
      */
-    public record Sender(boolean hasGoneBack, @Nullable Recalled recalled) {}
+    public record Sender(
+            boolean hasGoneBack,
+            boolean reusesSequences,
+            boolean isNotInLog,
+            @Nullable Recalled recalled) {}
 
     private final JournalState committed;
     private final Long2LongOpenHashMap nextOffsets = new Long2LongOpenHashMap();
@@ -71,11 +80,11 @@ public final class Sequencer {
             return fresh;
         }
         if (historyOf(new ProducerKey(partitionId, producerId)) instanceof ProducerHistory history) {
-            Verdict old = judgeIfOld(partitionId, batch, history);
-            return old != null ? old : follows(batch, history) ? fresh : Refusal.DOES_NOT_FOLLOW;
+            Verdict old = judgeIfOld(partitionId, batch, history, sender);
+            return old != null ? old : follows(batch, history, sender) ? fresh : Refusal.DOES_NOT_FOLLOW;
         }
         Partition partition = committed.partition(partitionId);
-        if (partition != null && judgeIfForgotten(batch, partition, sender.recalled()) instanceof Verdict verdict) {
+        if (partition != null && judgeIfForgotten(batch, partition, sender) instanceof Verdict verdict) {
             return verdict;
         }
         boolean mayStartAnywhere =
@@ -85,29 +94,51 @@ public final class Sequencer {
         return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
     }
 
-    private static boolean follows(byte[] batch, ProducerHistory history) {
-        int next = Batches.producerEpoch(batch) == history.epoch() ? history.nextSequence() : 0;
-        return Batches.baseSequence(batch) == next;
+    private static boolean follows(byte[] batch, ProducerHistory history, Sender sender) {
+        if (Batches.producerEpoch(batch) != history.epoch()) {
+            return Batches.baseSequence(batch) == 0;
+        }
+        // Such a client would offer the same sequence again after a refusal, for ever.
+        return sender.reusesSequences()
+                ? history.hasReached(batch)
+                : Batches.baseSequence(batch) == history.nextSequence();
     }
 
     /** Null if nothing that is retained says that the batch is old, or leaves a gap. */
-    private @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, @Nullable Recalled recalled) {
-        if (recalled == null) {
-            List<ForgottenStretch> stretches = partition.stretchesThatMayHold(Batches.producerId(batch));
-            return stretches.isEmpty() ? null : new MayBeForgotten(stretches);
+    private @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, Sender sender) {
+        List<ForgottenStretch> stretches = partition.stretchesThatMayHold(Batches.producerId(batch));
+        if (sender.recalled() == null) {
+            List<ForgottenStretch> worthReading = stretches.stream()
+                    .filter(each -> isWorthReading(each, sender))
+                    .toList();
+            if (!worthReading.isEmpty()) {
+                return new MayBeForgotten(worthReading);
+            }
         }
-        if (!(recalled.latestBatch() instanceof byte[] latest)) {
-            return null;
+        if (!(sender.recalled() instanceof Recalled(byte[] latest)) || latest == null) {
+            boolean mayBeLate = !stretches.isEmpty()
+                    && !isWorthReading(stretches.getFirst(), sender)
+                    && Batches.maxTimestamp(batch) <= stretches.getFirst().maxTimestamp();
+            return mayBeLate && !sender.isNotInLog()
+                    ? new MayBeLate(stretches.getFirst().endOffset())
+                    : null;
         }
         ProducerHistory history = ProducerHistory.recalled(latest, partition.forgottenStretches());
         // What was found is stored even if it has been deleted since. But then a later batch may have gone unread.
-        boolean leavesGap = !follows(batch, history) && history.endOffset() > partition.firstRetainedOffset();
-        Verdict old = judgeIfOld(partition.id(), batch, history);
+        boolean leavesGap = !follows(batch, history, sender) && history.endOffset() > partition.firstRetainedOffset();
+        Verdict old = judgeIfOld(partition.id(), batch, history, sender);
         return old == null && leavesGap ? Refusal.DOES_NOT_FOLLOW : old;
     }
 
-    /** Null if the batch comes after the producer's latest. */
-    private @Nullable Verdict judgeIfOld(long partitionId, byte[] batch, ProducerHistory history) {
+    /** Producers come back after a long silence all the time. A fresh timestamp shows that it is no retry, unless retries get one too. */
+    private static boolean isWorthReading(ForgottenStretch stretch, Sender sender) {
+        return !stretch.isOld()
+                || (sender.reusesSequences()
+                        && stretch.endOffset() - stretch.startOffset() <= ForgottenStretches.SHORT_OFFSETS);
+    }
+
+    /** Null if the batch comes after the producer's latest, or is a new one under a sequence that may be reused. */
+    private @Nullable Verdict judgeIfOld(long partitionId, byte[] batch, ProducerHistory history, Sender sender) {
         if (Batches.producerEpoch(batch) != history.epoch()) {
             return Batches.producerEpoch(batch) < history.epoch() ? Refusal.STALE_EPOCH : null;
         }
@@ -119,6 +150,9 @@ public final class Sequencer {
             return null;
         }
         long latestOffset = history.latestOffsetOfForgotten(batch);
+        if (sender.reusesSequences() && (latestOffset == ProducerHistory.NOT_SEEN || sender.isNotInLog())) {
+            return null;
+        }
         boolean wasEvicted = committed.partition(partitionId) instanceof Partition partition
                 && partition.forgottenStretches().stream().anyMatch(each -> each.mayHold(Batches.producerId(batch)));
         return latestOffset == ProducerHistory.NOT_SEEN

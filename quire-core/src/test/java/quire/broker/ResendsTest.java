@@ -80,6 +80,17 @@ class ResendsTest {
         assertThat(wentBack(0, 5)).isTrue();
     }
 
+    /** Requests can carry names of 32 KB. The front end refuses those itself, so only a topic that exists can be refused as early. */
+    @Test
+    void aNameThatIsTooLongForATopicIsNotKept() {
+        var byName = new Resends<String>(() -> nowNanos);
+
+        byName.arrived("x".repeat(30_000), batch(0, 5));
+        byName.arrived("x".repeat(30_000), batch(0, 5)).answered(AppendResult.refused(Outcome.DELETED));
+
+        assertThat(byName.size()).isZero();
+    }
+
     private void refuse(int partition, int sequence) {
         resends.arrived(partition, batch(0, sequence)).answered(AppendResult.early(EPOCH));
     }

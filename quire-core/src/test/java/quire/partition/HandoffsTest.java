@@ -84,7 +84,7 @@ class HandoffsTest {
 
         assertThat(target.producers().size()).isEqualTo(Handoffs.MAX_PRODUCERS);
         assertThat(judge(target, 0, 0)).isInstanceOf(Sequencer.MayBeForgotten.class);
-        var goneBack = new Sequencer.Sender(true, new Sequencer.Recalled(batch(0, 0)));
+        var goneBack = new Sequencer.Sender(true, false, false, new Sequencer.Recalled(batch(0, 0)));
         assertThat(new Sequencer(target).judge(MOVED.pieceId(), batch(0, 1), 0, goneBack))
                 .isEqualTo(new Sequencer.Fresh(Handoffs.MAX_PRODUCERS + 1));
         assertThat(judge(target, 1, 0)).isEqualTo(new Sequencer.Repeat(1));
@@ -96,7 +96,7 @@ class HandoffsTest {
 
     private static Sequencer.Verdict judge(JournalState state, long producer, int sequence) {
         return new Sequencer(state)
-                .judge(MOVED.pieceId(), batch(producer, sequence), 0, new Sequencer.Sender(false, null));
+                .judge(MOVED.pieceId(), batch(producer, sequence), 0, new Sequencer.Sender(false, false, false, null));
     }
 
     private Handoff sealAndHandOff(long nowMillis) {

@@ -21,16 +21,16 @@ class ProducerEvictionTest {
     private long nowMillis;
 
     @Test
-    void aTenantThatFillsTheTablePushesOutNoneOfOthersThatMayBeRetrying() {
+    void aTenantThatFillsTheTablePushesOutNotEvenTheOldestOfOthers() {
         add(1, 200);
-        nowMillis += Duration.ofMinutes(14).toMillis();
+        nowMillis += Duration.ofHours(20).toMillis();
         add(2, 601);
 
         assertThat(survivors()).isEqualTo(Map.of(1L, 200, 2L, 500));
     }
 
     @Test
-    void thoseThatCanNoLongerBeRetryingGoFirst() {
+    void amongModestTenantsThoseThatCanNoLongerBeRetryingGoFirst() {
         for (long partition = 1; partition <= 4; partition++) {
             add(partition, 50);
         }
@@ -39,7 +39,7 @@ class ProducerEvictionTest {
         add(6, 200);
         add(7, 200);
 
-        assertThat(survivors()).isEqualTo(Map.of(3L, 40, 4L, 50, 5L, 210, 6L, 200, 7L, 200));
+        assertThat(survivors()).isEqualTo(Map.of(3L, 50, 4L, 50, 5L, 200, 6L, 200, 7L, 200));
     }
 
     @Test

@@ -165,7 +165,7 @@ class SequencerTest {
     }
 
     private Sequencer.Sender sender() {
-        return new Sequencer.Sender(hasGoneBack, null);
+        return new Sequencer.Sender(hasGoneBack, false, false, null);
     }
 
     private Sequencer.Verdict send(long producer, int epoch, int sequence, int count) {
@@ -206,6 +206,7 @@ class SequencerTest {
     private static byte[] batch(long producer, int epoch, int sequence, int count) {
         return ByteBuffer.allocate(Batches.HEADER_BYTES)
                 .putInt(23, count - 1)
+                .putLong(35, sequence) // Later batches are younger.
                 .putLong(43, producer)
                 .putShort(51, (short) epoch)
                 .putInt(53, sequence)

@@ -293,10 +293,20 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         });
     }
 
+    /** What the front end said of the last batch. */
+    public volatile boolean lastReusedSequences;
+
     /** Like the engine, it takes a partition's first batch only at sequence 0, or once its producer has gone back. */
     @Override
-    public void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
+    public void produce(
+            Topic topic,
+            int partition,
+            byte[] batch,
+            int wentBackInEpoch,
+            boolean reusesSequences,
+            Consumer<AppendResult> done) {
         long id = topic.partitionId(partition);
+        lastReusedSequences = reusesSequences;
         if (Batches.baseSequence(batch) > 0 && wentBackInEpoch == NO_EPOCH && !started.contains(id)) {
             engine.execute(() -> done.accept(AppendResult.early(1)));
         } else {

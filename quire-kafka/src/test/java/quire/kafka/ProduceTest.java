@@ -239,6 +239,17 @@ class ProduceTest {
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);
     }
 
+    @Test
+    void onlyKafkajsMayReuseSequences() {
+        client.send(produce(ORDERS, 0, ofKafkajs(0)), 7);
+        Requests.outcome(client);
+        assertThat(node.broker.lastReusedSequences).isTrue();
+
+        client.send(produce(ORDERS, 0, idempotent(1)), 7);
+        Requests.outcome(client);
+        assertThat(node.broker.lastReusedSequences).isFalse();
+    }
+
     /** Java's client of 2.1 to 2.3 sends version 7 too, doesn't name itself, and has several batches in flight. */
     @Test
     void anOldJavaProducerIsNotTakenForKafkajs() {

@@ -44,8 +44,8 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     /** Storing one holds up the engine for about a millisecond. */
     private static final int COPY_REPLY_BYTES = 1 << 20;
 
-    /** About what one remembered producer takes, so that an eighth of the heap bounds them all. */
-    private static final int HEAP_BYTES_PER_PRODUCER = 8 * 240;
+    /** About what one remembered producer takes, so that a sixth of the heap bounds them all. */
+    private static final int HEAP_BYTES_PER_PRODUCER = 6 * 320;
 
     /** A running node tries its controllers five times a second, and gives up on a dial after one. */
     private static final int CALLING_MILLIS = 2000;

@@ -32,6 +32,9 @@ public final class Attempt {
     final NodeProcess via;
     final long sentAt;
 
+    /** Java and librdkafka keep a batch's first timestamp for its retries. */
+    final long stampedAt;
+
     /** The one to which its node had the partition routed. */
     final int piece;
 
@@ -42,23 +45,25 @@ public final class Attempt {
 
     long answeredAt;
 
-    Attempt(int number, SimulatedPartition partition, Content content, NodeProcess via, long sentAt) {
+    Attempt(int number, SimulatedPartition partition, Content content, NodeProcess via, long sentAt, long stampedAt) {
         this.number = number;
         this.partition = partition;
         this.content = content;
         this.via = via;
         this.sentAt = sentAt;
+        this.stampedAt = stampedAt;
         this.piece = partition.routeAt(via.node).piece();
     }
 
-    /** A header as {@link Batches} draws it, the attempt's number and the text. */
+    /** A header as {@link Batches} draws it, the attempt's number and the text. Its checksum is of the text alone, so retries are copies. */
     byte[] toBatch() {
         byte[] text = content.text().getBytes(StandardCharsets.UTF_8);
         return ByteBuffer.allocate(TEXT_AT + text.length)
                 .putInt(8, TEXT_AT + text.length - 12)
                 .put(16, (byte) 2)
+                .putInt(17, content.text().hashCode())
                 .putInt(23, content.records() - 1)
-                .putLong(35, sentAt / World.MILLI)
+                .putLong(35, stampedAt / World.MILLI)
                 .putLong(43, content.producerId())
                 .putInt(53, content.sequence())
                 .putInt(57, content.records())

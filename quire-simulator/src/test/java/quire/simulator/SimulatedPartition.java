@@ -4,13 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
@@ -32,6 +33,7 @@ import quire.storage.BatchInfo;
 public final class SimulatedPartition {
     final SimulatedCluster cluster;
     final PartitionHistory history;
+    private final Map<Attempt.Content, Long> firstSent = new HashMap<>();
     final PieceHistory pieces;
     private final World world;
     private final int index;
@@ -244,29 +246,34 @@ public final class SimulatedPartition {
         return send(node, requireNonNull(node.process()).resends, content, _ -> {});
     }
 
-    /** As the front end passes on a request of kafkajs for several partitions. */
+    /** As the front end passes on a request of kafkajs for several partitions. It stamps each try afresh. */
     public Attempt produceUnableToGoBack(Attempt.Content content) {
         cluster.runUntil(this::isServed, ofSeconds(10));
-        return send(leader(), new Resends<>(() -> 0), _ -> Broker.CANNOT_GO_BACK, content, _ -> {});
+        return send(leader(), new Resends<>(() -> 0), true, content, _ -> {});
     }
 
     Attempt send(SimulatedNode node, Resends<Long> connection, Attempt.Content content, Consumer<Attempt> onAnswer) {
-        return send(node, connection, epoch -> epoch, content, onAnswer);
+        return send(node, connection, false, content, onAnswer);
     }
 
     private Attempt send(
             SimulatedNode node,
             Resends<Long> connection,
-            IntUnaryOperator frontEnd,
+            boolean isKafkajs,
             Attempt.Content content,
             Consumer<Attempt> onAnswer) {
         List<Attempt> attempts = cluster.invariants.attempts();
-        Attempt attempt = new Attempt(attempts.size(), this, content, requireNonNull(node.process()), world.now());
+        long stampedAt = isKafkajs || content.producerId() < 0
+                ? world.now()
+                : firstSent.computeIfAbsent(content, _ -> world.now());
+        Attempt attempt =
+                new Attempt(attempts.size(), this, content, requireNonNull(node.process()), world.now(), stampedAt);
         attempts.add(attempt);
         byte[] batch = attempt.toBatch();
         var arrival = connection.arrived(id, batch);
         world.note(() -> Trace.DETAIL + attempt + " is sent, having gone back in epoch " + arrival.wentBackInEpoch());
-        node.broker().produce(lastKnownTopic, index, batch, frontEnd.applyAsInt(arrival.wentBackInEpoch()), result -> {
+        int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
+        node.broker().produce(lastKnownTopic, index, batch, wentBackInEpoch, isKafkajs, result -> {
             arrival.answered(result);
             world.note(() -> Trace.DETAIL + attempt + " in journal " + journal() + ": " + result);
             cluster.invariants.onAnswer(attempt, result);
@@ -309,7 +316,7 @@ public final class SimulatedPartition {
         return via(node).epochEnd(epoch);
     }
 
-    /** A batch's timestamp is the simulation's time, in milliseconds, when it was sent. May fail like a read. */
+    /** A batch's timestamp is the simulation's time, in milliseconds, when it was first sent. May fail like a read. */
     public CompletableFuture<Optional<BatchInfo>> findTimestampVia(SimulatedNode node, long offset, long timestamp) {
         return via(node).findTimestamp(offset, timestamp);
     }

@@ -3,6 +3,7 @@ package quire.broker.admission;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -13,6 +14,7 @@ import quire.model.CommittedBatch;
 import quire.model.ForgottenStretch;
 import quire.model.Route;
 import quire.model.Topic;
+import quire.storage.BatchInfo;
 
 /** Looks for the last batch of some kind among a partition's committed ones, a leg at a time. For the engine thread. */
 final class LogSearch {
@@ -22,6 +24,9 @@ final class LogSearch {
 
     /** Beyond this it is a backlog like a consumer's, and must spare other producers. */
     private static final int UNPACED_BYTES = 2 * READ_BYTES;
+
+    /** Clients may put any time on their messages, and one that isn't retrying must not wait for a whole partition to be read. */
+    private static final int LATE_BYTES = 16 << 20;
 
     private static final int FIRST_STEP_BACK = 16;
     private static final int NEAR_OFFSETS = 128;
@@ -36,6 +41,9 @@ final class LogSearch {
 
     private byte @Nullable [] found;
     private long bytesRead;
+    private long maxBytes = Long.MAX_VALUE;
+    /** Until the index has been asked where the first batch is that reaches it. */
+    private OptionalLong timestampToSeek = OptionalLong.empty();
 
     private LogSearch(ProducedBatch write, Predicate<byte[]> isWanted) {
         this.topic = write.topic();
@@ -49,18 +57,29 @@ final class LogSearch {
      * @param latestOffset where it is if nobody else wrote to the partition; other writers make it earlier
      */
     static LogSearch forOriginal(ProducedBatch repeat, long latestOffset) {
-        long producerId = Batches.producerId(repeat.batch());
-        short epoch = Batches.producerEpoch(repeat.batch());
-        int sequence = Batches.baseSequence(repeat.batch());
-        var search = new LogSearch(
-                repeat,
-                batch -> Batches.producerId(batch) == producerId
-                        && Batches.producerEpoch(batch) == epoch
-                        && ((sequence - Batches.baseSequence(batch)) & Integer.MAX_VALUE) < Batches.recordCount(batch));
+        var search = new LogSearch(repeat, holdsSequenceOf(repeat.batch()));
         for (long end = latestOffset + 1, step = FIRST_STEP_BACK; end > 0; end -= step, step *= 2) {
             search.unread.add(new Range(end - step, end));
         }
         return search;
+    }
+
+    /** For the original of what may be a very late retry, a short way on from the first batch that is as young. */
+    static LogSearch forLateOriginal(ProducedBatch write, long endOffset) {
+        var search = new LogSearch(write, holdsSequenceOf(write.batch()));
+        search.unread.add(new Range(0, endOffset));
+        search.timestampToSeek = OptionalLong.of(Batches.maxTimestamp(write.batch()));
+        search.maxBytes = LATE_BYTES;
+        return search;
+    }
+
+    private static Predicate<byte[]> holdsSequenceOf(byte[] repeat) {
+        long producerId = Batches.producerId(repeat);
+        short epoch = Batches.producerEpoch(repeat);
+        int sequence = Batches.baseSequence(repeat);
+        return batch -> Batches.producerId(batch) == producerId
+                && Batches.producerEpoch(batch) == epoch
+                && ((sequence - Batches.baseSequence(batch)) & Integer.MAX_VALUE) < Batches.recordCount(batch);
     }
 
     /** For the latest batch of a producer that may have been forgotten. */
@@ -107,11 +126,18 @@ final class LogSearch {
                 unread.clear();
             }
         }
+        if (bytesRead >= maxBytes || (found != null && maxBytes != Long.MAX_VALUE)) {
+            unread.clear();
+        }
         if (isFinished() || bytesRead >= byteLimit) {
             leg.complete(null);
             return;
         }
         long from = Math.max(start, unread.getFirst().from());
+        if (timestampToSeek.isPresent()) {
+            seek(led, engine, from, byteLimit, leg);
+            return;
+        }
         var read = bytesRead < UNPACED_BYTES
                 ? led.readForWrite(topic, route, from, READ_BYTES)
                 : led.read(topic, route, from, READ_BYTES);
@@ -127,6 +153,23 @@ final class LogSearch {
                     }
                 },
                 engine);
+    }
+
+    private void seek(LedJournal led, Executor engine, long from, long byteLimit, CompletableFuture<Void> leg) {
+        led.findTimestamp(topic, route, from, timestampToSeek.orElseThrow())
+                .whenCompleteAsync(
+                        (first, failure) -> {
+                            if (failure != null) {
+                                leg.completeExceptionally(failure);
+                            } else {
+                                long end = unread.pop().end();
+                                unread.push(new Range(
+                                        first.map(BatchInfo::baseOffset).orElse(end), end));
+                                timestampToSeek = OptionalLong.empty();
+                                readOn(led, engine, byteLimit, leg);
+                            }
+                        },
+                        engine);
     }
 
     private void examine(CommittedBatch batch) {

@@ -47,7 +47,7 @@ final class OutOfSequenceWrites {
      * five are still waiting at the old one, and repeats those only later. What the search finds is committed, so the answer
      * holds even if this node has stopped leading by then.
      */
-    void answerFromLog(ProducedBatch write, Sequencer.OldRepeat repeat) {
+    void answerFromLog(ProducedBatch write, Sequencer.OldRepeat repeat, Consumer<ProducedBatch> judgeAgain) {
         if (repeat.latestOffset() >= led.nextOffset(write.pieceId())) {
             write.refuse(Outcome.TIMED_OUT, telemetry);
             return;
@@ -56,7 +56,43 @@ final class OutOfSequenceWrites {
                 write,
                 Key.ofOriginal(write),
                 () -> LogSearch.forOriginal(write, repeat.latestOffset()),
-                (searched, search) -> answerAfterLeg(searched, search, repeat));
+                (searched, search) -> {
+                    if (searched.reusesSequences()) {
+                        confirmOrJudgeAgain(searched, search, judgeAgain);
+                    } else {
+                        answerAfterLeg(searched, search, repeat);
+                    }
+                });
+    }
+
+    void answerIfLate(ProducedBatch write, long endOffset, Consumer<ProducedBatch> judgeAgain) {
+        searches.await(
+                write,
+                Key.ofOriginal(write),
+                () -> LogSearch.forLateOriginal(write, endOffset),
+                (searched, search) -> confirmOrJudgeAgain(searched, search, judgeAgain));
+    }
+
+    private void confirmOrJudgeAgain(ProducedBatch write, LogSearch search, Consumer<ProducedBatch> judgeAgain) {
+        if (search.found() instanceof byte[] original && isCopy(write.batch(), original)) {
+            confirm(write, original);
+        } else if (search.isFinished()) {
+            judgeAgain.accept(write);
+        } else {
+            write.refuse(Outcome.TIMED_OUT, telemetry);
+        }
+    }
+
+    private void confirm(ProducedBatch write, byte[] original) {
+        long startOffset = led.startOffset(write.pieceId());
+        write.done().accept(new AppendResult(Outcome.OK, Batches.baseOffset(original), startOffset));
+    }
+
+    boolean isNotInLog(ProducedBatch write) {
+        return !searches.isEmpty()
+                && searches.get(write.topic().tenant(), Key.ofOriginal(write)) instanceof LogSearch search
+                && search.isFinished()
+                && !(search.found() instanceof byte[] original && isCopy(write.batch(), original));
     }
 
     private void answerAfterLeg(ProducedBatch write, LogSearch search, Sequencer.OldRepeat repeat) {
@@ -64,8 +100,7 @@ final class OutOfSequenceWrites {
         // Neither "stored" nor "out of order" would be known to be true.
         boolean isUnknowable = original == null && repeat.wasEvicted() && led.startOffset(write.pieceId()) > 0;
         if (original != null && isCopy(write.batch(), original)) {
-            long startOffset = led.startOffset(write.pieceId());
-            write.done().accept(new AppendResult(Outcome.OK, Batches.baseOffset(original), startOffset));
+            confirm(write, original);
         } else if (original == null && repeat.isCertain()) {
             write.done().accept(new AppendResult(Outcome.ALREADY_STORED, -1, -1));
         } else if (search.isFinished() && !isUnknowable) {
@@ -77,7 +112,8 @@ final class OutOfSequenceWrites {
 
     private static boolean isCopy(byte[] batch, byte[] original) {
         return Batches.baseSequence(batch) == Batches.baseSequence(original)
-                && Batches.recordCount(batch) == Batches.recordCount(original);
+                && Batches.recordCount(batch) == Batches.recordCount(original)
+                && Batches.isCopyOf(batch, Batches.fingerprint(original));
     }
 
     /** What a finished {@link #recall} has found of the write's producer. */
@@ -101,10 +137,11 @@ final class OutOfSequenceWrites {
                 });
     }
 
-    /** What was recalled of its producer is now out of date. */
+    /** What was found of its producer, and of its sequence, is now out of date. */
     void onAppended(ProducedBatch write) {
         if (!searches.isEmpty()) {
             searches.forget(write.topic().tenant(), Key.ofProducer(write));
+            searches.forget(write.topic().tenant(), Key.ofOriginal(write));
         }
     }
 

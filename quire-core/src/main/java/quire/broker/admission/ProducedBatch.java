@@ -14,6 +14,7 @@ public record ProducedBatch(
         byte[] batch,
         long expectedOffset,
         int wentBackInEpoch,
+        boolean reusesSequences,
         Consumer<AppendResult> done,
         long arrivedNanos) {
     public long pieceId() {
@@ -23,7 +24,8 @@ public record ProducedBatch(
     public ProducedBatch routedBy(Route latest) {
         return latest.equals(route)
                 ? this
-                : new ProducedBatch(topic, latest, batch, expectedOffset, wentBackInEpoch, done, arrivedNanos);
+                : new ProducedBatch(
+                        topic, latest, batch, expectedOffset, wentBackInEpoch, reusesSequences, done, arrivedNanos);
     }
 
     /** The same, but that its result tells of a search. */
@@ -34,6 +36,7 @@ public record ProducedBatch(
                 batch,
                 expectedOffset,
                 wentBackInEpoch,
+                reusesSequences,
                 result -> done.accept(result.afterSearching(bytes)),
                 arrivedNanos);
     }

@@ -94,10 +94,12 @@ public final class WritePath {
         // Repeats are answered even on a full disk or over a quota: they must not be told that they were never
         // appended.
         boolean isOldest = outOfSequence.hasGoneBack(write) || write.wentBackInEpoch() == Broker.CANNOT_GO_BACK;
-        var sender = new Sequencer.Sender(isOldest, outOfSequence.recalled(write));
+        var sender = new Sequencer.Sender(
+                isOldest, write.reusesSequences(), outOfSequence.isNotInLog(write), outOfSequence.recalled(write));
         switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId(), sender)) {
             case Sequencer.Repeat(long baseOffset) -> inFlight.await(write, baseOffset);
-            case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat);
+            case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat, this::submitAgain);
+            case Sequencer.MayBeLate(long endOffset) -> outOfSequence.answerIfLate(write, endOffset, this::submitAgain);
             case Sequencer.MayBeForgotten(var stretches) -> outOfSequence.recall(write, stretches, this::submitAgain);
             case Sequencer.Verdict verdict -> admitNew(write, verdict);
         }

@@ -401,12 +401,18 @@ public final class Engine implements Broker {
 
     @Override
     public void append(Topic topic, int partition, byte[] batch, long expectedOffset, Consumer<AppendResult> done) {
-        dispatch(topic, partition, batch, expectedOffset, NO_EPOCH, done);
+        dispatch(topic, partition, batch, expectedOffset, NO_EPOCH, false, done);
     }
 
     @Override
-    public void produce(Topic topic, int partition, byte[] batch, int wentBackInEpoch, Consumer<AppendResult> done) {
-        dispatch(topic, partition, batch, ANY_OFFSET, wentBackInEpoch, done);
+    public void produce(
+            Topic topic,
+            int partition,
+            byte[] batch,
+            int wentBackInEpoch,
+            boolean reusesSequences,
+            Consumer<AppendResult> done) {
+        dispatch(topic, partition, batch, ANY_OFFSET, wentBackInEpoch, reusesSequences, done);
     }
 
     private void dispatch(
@@ -415,9 +421,11 @@ public final class Engine implements Broker {
             byte[] batch,
             long expectedOffset,
             int wentBackIn,
+            boolean reusesSequences,
             Consumer<AppendResult> done) {
         Route route = cluster.catalog().routeOf(topic, partition);
-        var write = new ProducedBatch(topic, route, batch, expectedOffset, wentBackIn, done, host.elapsedNanos());
+        var write = new ProducedBatch(
+                topic, route, batch, expectedOffset, wentBackIn, reusesSequences, done, host.elapsedNanos());
         host.engine().execute(() -> writes.dispatch(write));
     }
 

@@ -27,7 +27,7 @@ public final class ProducerExpiry {
     private static final int MAX_CUTOFFS_PER_ENTRY = 10_000;
 
     /** However large the heap: a journal's state must fit in one message to a replica that is catching up. */
-    private static final int MAX_PER_JOURNAL = 1_000_000;
+    private static final int MAX_PER_JOURNAL = 750_000;
 
     private final Replica replica;
     private final ClusterState cluster;

@@ -188,22 +188,32 @@ final class ProduceCall {
             write.batch = null;
             write.topic = topic;
             unfinished.incrementAndGet();
-            directory.broker().produce(topic, write.partition.index(), batch, wentBackInEpoch(write, batch), write);
+            directory
+                    .broker()
+                    .produce(
+                            topic,
+                            write.partition.index(),
+                            batch,
+                            wentBackInEpoch(write, batch),
+                            isOfKafkajs(batch),
+                            write);
         }
     }
 
-    /**
-     * If one partition of a request is refused, kafkajs takes back the sequences of all. A concurrent send then reuses those that were
-     * stored, and passes for a repeat. It doesn't name itself, so it is told by its version, and from the Java clients of that
-     * version by its batch's leader epoch, where they put -1.
-     */
+    /** If one partition of a request is refused, kafkajs takes back the sequences of all, and may send what was stored again under new ones. */
     private int wentBackInEpoch(Write write, byte[] batch) {
-        boolean mayReuseSequences = writes.size() > 1
-                && exchange.version() == KAFKAJS_VERSION
+        int epoch = write.wentBackInEpoch();
+        return epoch == Broker.NO_EPOCH && writes.size() > 1 && isOfKafkajs(batch) ? Broker.CANNOT_GO_BACK : epoch;
+    }
+
+    /**
+     * It doesn't name itself, so it is told by its version, and from the Java clients of that version by its batch's leader epoch,
+     * where they put -1.
+     */
+    private boolean isOfKafkajs(byte[] batch) {
+        return exchange.version() == KAFKAJS_VERSION
                 && !exchange.hasNamedItsSoftware()
                 && Batches.leaderEpoch(batch) == 0;
-        int epoch = write.wentBackInEpoch();
-        return epoch == Broker.NO_EPOCH && mayReuseSequences ? Broker.CANNOT_GO_BACK : epoch;
     }
 
     /**

@@ -178,7 +178,6 @@ class EvictedProducerTest {
     }
 
     @Test
-    @ExpectedToFail("A search of so much of the log would hold up every producer that comes back")
     void aLateRetryIsNoDuplicateOnABusyPartition() {
         write(0, 1);
         for (int producer = 100; producer < 140; producer++) {
@@ -190,12 +189,64 @@ class EvictedProducerTest {
     }
 
     @Test
-    @ExpectedToFail("After a day nothing is kept of a producer, so that an idle partition costs nothing")
     void aRetryAfterADayIsNoDuplicate() {
         write(0, 1);
         cluster.runFor(ofHours(25).plusSeconds(5));
 
         assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
+    }
+
+    @Test
+    void norIsOneFromBeforeItsLastBatchAfterARestartAndAMove() {
+        write(0, 3);
+        cluster.runFor(ofHours(25).plusSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.healAndSettle();
+        orders.moveTo((orders.journal() + 1) % 3);
+
+        for (int sequence = 0; sequence < 3; sequence++) {
+            assertThat(orders.produce(batch(sequence)).awaitAcknowledged()).isEqualTo(sequence);
+        }
+        assertThat(orders.produceTwice(batch(3)).awaitAcknowledged()).isEqualTo(3);
+    }
+
+    @Test
+    void aBatchThatIsAsLateButWasNeverStoredGoesIn() {
+        SimulatedNode follower = orders.replicas().stream()
+                .filter(node -> node != orders.leader())
+                .findFirst()
+                .orElseThrow();
+        assertThat(orders.produceVia(follower, batch(0)).awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
+        orders.produce(Content.idempotent("lower", 24, 0)).awaitAcknowledged();
+        orders.produce(Content.idempotent("higher", 26, 0)).awaitAcknowledged();
+        cluster.runFor(ofHours(25).plusSeconds(5));
+
+        Attempt late = orders.produce(batch(0));
+
+        assertThat(late.awaitAcknowledged()).isEqualTo(2);
+        assertThat(late.searchedBytes()).isPositive();
+    }
+
+    @Test
+    void aProducerThatComesBackWithNewMessagesWaitsForNoSearch() {
+        write(0, 1);
+        cluster.runFor(ofHours(25).plusSeconds(5));
+
+        assertThat(orders.produce(batch(1)).searchedBytes()).isZero();
+        orders.produce(batch(1)).awaitAcknowledged();
+    }
+
+    @Test
+    @ExpectedToFail(
+            "It stamps a retry afresh, and a search of so much of the log would hold up every producer that comes back")
+    void aLateRetryOfKafkajsIsNoDuplicateOnABusyPartition() {
+        write(0, 1);
+        for (int producer = 100; producer < 140; producer++) {
+            orders.produce(new Content("many", 2500, producer, 0)).awaitAcknowledged();
+            cluster.runFor(ofMinutes(2));
+        }
+
+        assertThat(orders.produceUnableToGoBack(batch(0)).awaitAcknowledged()).isZero();
     }
 
     private void write(int fromSequence, int toSequence) {

@@ -59,6 +59,7 @@ enum ListedDifference {
             it -> it.is("\\d+", "\\d+") && Long.parseLong(it.quire()) < Long.parseLong(it.kafka())),
 
     // These excuse no mismatch. The test keeps clear of them, since too much would differ afterwards.
+    REUSED_SEQUENCES,
     BARE_GROUPS,
     INHERITED_SETTINGS,
     PRODUCERS_OF_DELETED_MESSAGES,

@@ -126,12 +126,15 @@ final class Binder {
         }
         String producer = description.path("producer").asText();
         var view = memory.topics.partition(topic, partition);
-        // Should the partition appear, Quire would hold back later batches of the same epoch until this one came again.
-        var numbering = view.leader < 0
-                ? new SentBatches.Numbering(EPOCH_FOR_UNKNOWN_PARTITIONS, 0, count)
-                : view.producers
-                        .computeIfAbsent(producer, _ -> new SentBatches())
-                        .number(description.path("sequence").asText(), count);
-        return RecordBatches.build(description, Objects.requireNonNull(memory.producerIds.get(producer)), numbering);
+        long producerId = Objects.requireNonNull(memory.producerIds.get(producer));
+        if (view.leader < 0) {
+            // Should the partition appear, Quire would hold back later batches of the same epoch until this one came
+            // again.
+            return RecordBatches.build(
+                    description, producerId, new SentBatches.Numbering(EPOCH_FOR_UNKNOWN_PARTITIONS, 0, count));
+        }
+        SentBatches sent = view.producers.computeIfAbsent(producer, _ -> new SentBatches());
+        var numbering = sent.number(description.path("sequence").asText(), count);
+        return RecordBatches.build(sent.contentsOf(numbering, description), producerId, numbering);
     }
 }

@@ -1,13 +1,17 @@
 package quire.system.differential.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What an idempotent producer has sent to one partition. */
 final class SentBatches {
     record Numbering(short epoch, int sequence, int count) {}
 
     private final List<Numbering> sent = new ArrayList<>();
+    private final Map<Numbering, JsonNode> descriptions = new HashMap<>();
     private int accepted;
     private short firstEpoch = 1;
     private short highestEpoch;
@@ -30,6 +34,14 @@ final class SentBatches {
         } else {
             sent.subList(accepted, sent.size()).clear();
         }
+        descriptions.keySet().retainAll(sent);
+    }
+
+    /** A retry has its original's messages, unless it is to be flawed. */
+    JsonNode contentsOf(Numbering numbering, JsonNode description) {
+        return description.path("flaw").asText().isEmpty()
+                ? descriptions.computeIfAbsent(numbering, _ -> description)
+                : description;
     }
 
     Numbering number(String symbol, int count) {

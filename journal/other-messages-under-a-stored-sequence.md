@@ -1,0 +1,27 @@
+# Bug: other messages under a stored sequence were acknowledged, and dropped
+
+**How it showed.** After any error, idempotent kafkajs takes back the sequences of the whole request, and gives them to whichever `send` comes next. With eight
+overlapping sends and every 17th answer lost, 42 of 765 acknowledged messages were missing. A forgotten kafkajs producer whose later batch had overtaken
+one at a frozen leader lost that one in the same way.
+
+**Cause.** A repeat was told by its sequence and its number of records alone.
+
+**Fix.**
+- A producer's row keeps each batch's checksum and timestamp, and only a copy is confirmed (`Batches.isCopyOf`). So it is with an original that is found in the log.
+  kafkajs stamps a retry afresh, so a checksum that differs is worked out again at the original's time. Java and librdkafka send the same bytes.
+- Another client's different batch is refused like a gap. kafkajs's is appended, and it is never told DUPLICATE_SEQUENCE_NUMBER, which compares nothing.
+- A forgotten kafkajs producer is held to its last batch [if that is quick to find](a-very-late-retry.md). If not, it can still overtake itself, as its overlapping
+  sends do after any error, but the overtaken batch is stored when it comes.
+
+**Tests.** `ReusedSequenceTest`, `BatchCopyTest`, `ForgottenProducerTest` and `ProduceTest.onlyKafkajsMayReuseSequences`. With kafkajs 2.2.4 on three nodes,
+under lost answers and frozen leaders, nothing that a node had confirmed was missing from some 80,000 messages. Before, 277 of 40,000 were.
+
+**Cost.** A row is up to 48 bytes longer, which changes checkpoints and handoffs. The table may take a sixth of the heap, and holds 750,000 rows at most. It is a difference
+from Kafka (`REUSED_SEQUENCES`). The checksum has 32 bits. If the application gives a timestamp to only some messages of a batch, kafkajs's retry is no copy, and is now
+stored twice: replicas have only a batch's header at hand when they note it.
+
+**Why not refuse kafkajs too.** It would offer the same sequence again for ever, since the first batch need never come back under it. One refusal is no better: it takes back the
+request's other partitions, which then need theirs.
+
+**What is left** is the client's. What it sends again under a new sequence is byte for byte a new message with the same contents, so it is stored twice. And its retry of a `send`
+for several nodes can leave out a partition altogether. In the runs above that dropped 71 messages, for none of which it had had a successful answer.

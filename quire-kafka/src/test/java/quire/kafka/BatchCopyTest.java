@@ -1,0 +1,56 @@
+package quire.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.model.Batches;
+
+/** The core tells a retry by what a batch's header says of its original. These batches are real ones. */
+class BatchCopyTest {
+    /** Just before the low half of a timestamp wraps. */
+    private static final long NOW = (420L << 32) - 1;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+    void aRetryIsACopyWheneverItWasStampedAndOtherMessagesAreNot(String codec) {
+        byte[] original = batch(codec, "paid", NOW, NOW);
+        Batches.stamp(original, 77, 3);
+        long fingerprint = Batches.fingerprint(original);
+
+        for (long time : new long[] {NOW, NOW + 300, NOW - 300, NOW + 86_400_000}) {
+            assertThat(Batches.isCopyOf(batch(codec, "paid", time, time), fingerprint))
+                    .isTrue();
+            assertThat(Batches.isCopyOf(batch(codec, "owed", time, time), fingerprint))
+                    .isFalse();
+        }
+    }
+
+    /** kafkajs does so if the application gave a time to some of the messages only. */
+    @Test
+    @ExpectedToFail("The checksum covers each record's distance from the first timestamp")
+    void soIsOneThatWasStampedAfreshInPart() {
+        long fingerprint = Batches.fingerprint(batch("none", "paid", NOW - 5000, NOW));
+
+        assertThat(Batches.isCopyOf(batch("none", "paid", NOW - 5000, NOW + 300), fingerprint))
+                .isTrue();
+    }
+
+    private static byte[] batch(String codec, String value, long firstTime, long secondTime) {
+        return Utils.toArray(MemoryRecords.withIdempotentRecords(
+                        Compression.of(codec).build(),
+                        1,
+                        (short) 0,
+                        0,
+                        new SimpleRecord(firstTime, "order".getBytes(UTF_8)),
+                        new SimpleRecord(secondTime, value.getBytes(UTF_8)))
+                .buffer());
+    }
+}
