@@ -1,13 +1,36 @@
-# Open: a move can reorder a producer that isn't idempotent
+# A move can reorder a producer that isn't idempotent
 
 **How it shows.** With several requests in flight, such a producer [writes its retries after newer messages](clients-during-a-move.md). Any
 change of leader does that, but Quire moves partitions unasked.
 
-**Cause.** The client learns of the new leader, from a refusal or from any node's metadata, and sends it a batch while an earlier one is still on
-its way to the old leader, or on its way back refused.
+**Cause.** The client learns of the new leader, and sends it a batch while an earlier one is still on its way to the old leader, or on its way back
+refused. In librdkafka's log, the metadata that it had asked for because of one partition named another's new leader too, 3 to 12 ms before that one's refusal was read.
 
-**Why a node can't prevent it.** The batches carry no producer id and no sequence. To the new leader, a batch that has overtaken another
-looks exactly like one that hasn't, and no node need have seen the earlier one yet. Forwarding the old leader's writes would make it rarer, but a
-forwarded batch races the client's next one in the same way. That was reasoned, not built.
+**Fix, for librdkafka.** After a refusal it pauses the partition for 100 ms, and goes on from its oldest message. So for 10 s after a partition
+has come from another node, the new leader refuses each such connection's batches for it, until one begins with the same timestamp as
+one that it refused at least 50 ms before (`RetryGate`). The old leader's refusal has got home by then. After 2 s it gives up and lets them in.
 
-**Test.** `RetryAfterMoveTest.aProducerWithoutIdempotenceKeepsItsOrder`, expected to fail. Idempotence, or one request in flight, avoids it.
+Each producer sent a message to each partition every 2 ms, or kafkajs every 5, on three nodes of a busy machine. These are the places where a partition's messages stepped back, and the moves.
+
+| producer | before | after |
+|---|---|---|
+| librdkafka 2.0.2 with its defaults or snappy, twelve partitions that move one by one | 66 in 1,248 | 0 in 1,536 |
+| The same with `retry.backoff.ms=10` | 66 in 312 | 11 in 384 |
+| librdkafka, one partition, or four that move together | 0 in 238 | 0 in 235 |
+| kafkajs, each `send` awaited | 0 in 26 | 0 in 27 |
+| kafkajs, `send`s overlapping | 72 in 26 | 62 in 26 |
+
+No message failed or was stored twice in any run.
+
+**Cost.** One more refusal, and so 100 ms, for each such connection at each move, and seldom two. A producer with `retries=0` sees them as failures, as it does the old leader's.
+
+**Still open.** kafkajs with overlapping sends, Java with idempotence turned off, and librdkafka if the old leader's answer takes longer than its pause. Only
+a partition that never changes leader would be safe. Take two histories: in one, a producer sent "first" to the old leader, where it hasn't arrived yet, and
+then "second" to the new one; in the other it sent only "second". Every node has seen the same in both. In the second history, "second" must be stored
+some time, however often it is refused first. So it is in the first too, unless a refusal makes the client send "first" ahead of it, and kafkajs retries each `send` on a timer of its own.
+
+The old leader could forward writes instead of refusing them. But these clients leave it only on a refusal, or after five minutes. So a hot partition would
+load two nodes for that long, either one's failure would bring duplicates, and the same race would come at the end. That was not built.
+
+**Tests.** `MovingPartitionTest.librdkafkaDoesNotOvertake…` and `RetryGateTest`. `RetryAfterMoveTest.aProducerWithoutIdempotenceKeepsItsOrder` plays a
+client like kafkajs, and is expected to fail. Idempotence, or one request in flight, avoids it.

@@ -49,6 +49,10 @@ public final class Batches {
         return (int) INT.get(batch, 23) + 1;
     }
 
+    public static long baseTimestamp(byte[] batch) {
+        return (long) LONG.get(batch, 27);
+    }
+
     public static long maxTimestamp(byte[] batch) {
         return (long) LONG.get(batch, 35);
     }

@@ -44,4 +44,9 @@ public record RequestContext(
     public short version() {
         return header.apiVersion();
     }
+
+    /** Its wrappers give it their own names. */
+    public static boolean isLibrdkafka(String software) {
+        return software.contains("rdkafka") || software.startsWith("confluent-kafka");
+    }
 }

@@ -1,5 +1,12 @@
 package quire.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.compress.Compression;
+import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.fetch;
@@ -285,5 +292,54 @@ class MovingPartitionTest {
 
     private void awaitParked() {
         await("the fetch is parked", () -> node.stats().parkedFetches() == 1);
+    }
+
+    /** It sent "first" to the old leader, and learnt of the move before that was refused. */
+    @Test
+    void librdkafkaDoesNotOvertakeABatchThatTheOldLeaderHas() {
+        nameProducer("confluent-kafka-python");
+        arriveFromElsewhere();
+
+        boolean isStored = tryToWrite(2, "second");
+        await("it is stored", () -> isStored ? tryToWrite(1, "first") : tryToWrite(1, "first", "second"));
+
+        assertThat(values(consumer.call(fetch(topic, 0), FetchResponseData.class)))
+                .containsExactly("first", "second");
+    }
+
+    @Test
+    void anotherClientIsNotRefusedByTheNewLeader() {
+        nameProducer("apache-kafka-java");
+        arriveFromElsewhere();
+
+        assertThat(tryToWrite(1, "first")).isTrue();
+    }
+
+    @Test
+    void norIsLibrdkafkaIfThisNodeLeadsBothJournals() {
+        nameProducer("librdkafka");
+        node.broker.finishMove(node.broker.beginMove(topic, 0, 1));
+
+        assertThat(tryToWrite(1, "first")).isTrue();
+    }
+
+    private void nameProducer(String software) {
+        producer.send(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2"), 3);
+        producer.receive(ApiVersionsResponseData.class);
+    }
+
+    private void arriveFromElsewhere() {
+        node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));
+        node.broker.finishMove(node.broker.beginMove(topic, 0, 1));
+    }
+
+    private boolean tryToWrite(long timestamp, String... values) {
+        SimpleRecord[] records = Stream.of(values)
+                .map(value -> new SimpleRecord(timestamp, value.getBytes(StandardCharsets.UTF_8)))
+                .toArray(SimpleRecord[]::new);
+        Requests.send(producer, ORDERS, 0, MemoryRecords.withRecords(Compression.NONE, records));
+        Errors outcome = Requests.outcome(producer);
+        assertThat(outcome).isIn(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+        return outcome == Errors.NONE;
     }
 }

@@ -114,18 +114,13 @@ public final class CompleteListing implements Broker.Listener {
         return Futures.all(shardsByNode.entrySet().stream()
                         .map(each -> listings.list(
                                         each.getKey(), each.getValue(), context.caller(), request, context.executor())
-                                .thenCompose(groups -> !isLibrdkafka(context.clientSoftware())
+                                .thenCompose(groups -> !RequestContext.isLibrdkafka(context.clientSoftware())
                                                 || each.getKey() == broker.nodeId()
                                                 || groups.isEmpty()
                                         ? CompletableFuture.completedFuture(groups)
                                         : Futures.<List<ListedGroup>>refuse(Errors.COORDINATOR_NOT_AVAILABLE)))
                         .toList())
                 .thenApplyAsync(parts -> parts.stream().flatMap(List::stream).toList(), context.executor());
-    }
-
-    /** Its wrappers give it their own names. */
-    private static boolean isLibrdkafka(String software) {
-        return software.contains("rdkafka") || software.startsWith("confluent-kafka");
     }
 
     /** The shards of a node that has died, or is stopping, are about to move. Only it knows that it still has them. */

@@ -1,5 +1,7 @@
 package quire.kafka.cluster;
 
+import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -12,10 +14,24 @@ import quire.broker.Broker;
 
 /**
  * Lets a look-up wait for partitions that are about to be served here. A consumer's first question to a new leader often
- * beats the handoff by a few milliseconds, and after a refusal it would back off for a hundred or more.
+ * beats the handoff by a few milliseconds, and after a refusal it would back off for a hundred or more. Also knows which have just come.
  */
 final class Arrivals implements Broker.Listener {
     private final Set<CompletableFuture<Void>> waiting = ConcurrentHashMap.newKeySet();
+
+    private record News(long partitionId, long atNanos) {}
+
+    private final Map<Long, News> recent = new ConcurrentHashMap<>();
+    /** The same, oldest first. Only for the engine's thread. */
+    private final ArrayDeque<News> inOrder = new ArrayDeque<>();
+
+    boolean hasJustMoved(long partitionId) {
+        return recent.get(partitionId) instanceof News news && isRecent(news);
+    }
+
+    private static boolean isRecent(News news) {
+        return System.nanoTime() - news.atNanos() < TimeUnit.MILLISECONDS.toNanos(Directory.RECENT_MILLIS);
+    }
 
     /** Completes once each has ceased to be early, or after {@link Directory#EARLY_MILLIS}. */
     <T> CompletableFuture<Void> await(List<T> partitions, Predicate<T> isEarly, Executor executor) {
@@ -49,6 +65,12 @@ final class Arrivals implements Broker.Listener {
 
     @Override
     public void moved(long partitionId) {
+        while (!inOrder.isEmpty() && !isRecent(inOrder.getFirst())) {
+            News old = inOrder.remove();
+            recent.remove(old.partitionId(), old);
+        }
+        inOrder.add(new News(partitionId, System.nanoTime()));
+        recent.put(partitionId, inOrder.getLast());
         wakeAll();
     }
 

@@ -31,6 +31,8 @@ public final class Directory {
 
     /** How long a fetch or a look-up waits for a partition that is {@linkplain #routeIfExpectedHere expected here}. */
     public static final int EARLY_MILLIS = 300;
+    /** For how long after a move a partition {@linkplain #hasJustArrived has just arrived}. */
+    public static final int RECENT_MILLIS = 10_000;
 
     private static final Location NOT_LEADER = new Location.Elsewhere(Errors.NOT_LEADER_OR_FOLLOWER);
     private static final Location CLIENT_IS_BEHIND = new Location.Elsewhere(Errors.FENCED_LEADER_EPOCH);
@@ -145,6 +147,14 @@ public final class Directory {
         Route route = routing.routes().of(topic, partition.index());
         JournalRow row = routing.topology().journal(route.journal());
         return isElectedTo(row.id()) || clientEpoch > route.clientEpoch(row.epoch()) ? route : null;
+    }
+
+    /** Whether the partition is coming here from another node, or came so lately that its producers may still be following it. */
+    public boolean hasJustArrived(Route route) {
+        return route.hasMoved()
+                && topology().journal(route.from()).leader() != broker.nodeId()
+                && broker.led(route.journal()) instanceof LedJournal journal
+                && (!journal.serves(route) || arrivals.hasJustMoved(route.partitionId()));
     }
 
     private boolean isElectedTo(int journal) {

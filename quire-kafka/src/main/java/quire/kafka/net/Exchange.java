@@ -116,6 +116,10 @@ public final class Exchange {
         return !connection.software.isEmpty();
     }
 
+    public boolean isFromLibrdkafka() {
+        return RequestContext.isLibrdkafka(connection.software);
+    }
+
     void noteSoftware(String name) {
         connection.software = name;
     }

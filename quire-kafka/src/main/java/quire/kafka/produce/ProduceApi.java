@@ -22,6 +22,7 @@ public final class ProduceApi implements Endpoint {
 
     private final Directory directory;
     private final Resends<PartitionRef> resends;
+    private final RetryGate gate = new RetryGate(System::nanoTime);
 
     private ProduceApi(Directory directory, Resends.Room room) {
         this.directory = directory;
@@ -57,7 +58,7 @@ public final class ProduceApi implements Endpoint {
     }
 
     private ProduceCall prepare(Exchange exchange, ByteBuffer body) {
-        return new ProduceCall(exchange, exchange.parse(new ProduceRequestData(), body), directory, resends);
+        return new ProduceCall(exchange, exchange.parse(new ProduceRequestData(), body), directory, resends, gate);
     }
 
     /** An honest producer's topics can have names that are too slow to parse on the loop, so they get a second chance. */

@@ -1,5 +1,6 @@
 package quire.kafka.produce;
 
+import quire.model.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +42,7 @@ final class ProduceCall {
     private final Exchange exchange;
     private final Directory directory;
     private final Resends<PartitionRef> resends;
+    private final RetryGate gate;
     private final boolean wantsReply;
     private final ProduceResponseData response = new ProduceResponseData();
     private final List<Write> writes = new ArrayList<>(1);
@@ -52,10 +54,11 @@ final class ProduceCall {
     private boolean holdingOthers;
 
     /** Copies the batches out of the request, whose buffer is about to be reused. */
-    ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, Resends<PartitionRef> resends) {
+    ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, Resends<PartitionRef> resends, RetryGate gate) {
         this.exchange = exchange;
         this.directory = directory;
         this.resends = resends;
+        this.gate = gate;
         wantsReply = request.acks() != 0;
         for (var topic : request.topicData()) {
             var answers = new TopicProduceResponse().setName(topic.name()).setTopicId(topic.topicId());
@@ -180,6 +183,8 @@ final class ProduceCall {
             write.refuse(Errors.INVALID_TOPIC_EXCEPTION, "Clients may not write to an internal topic.");
         } else if (!directory.caller().isUnrestricted() && isProducerIdInvented(batch)) {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
+        } else if (mayHaveOvertaken(topic, write.partition.index(), batch)) {
+            write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
         } else {
             exchange.allowance().chargeWrite(topic, batch.length);
             if (wantsReply && Batches.producerId(batch) >= 0) {
@@ -222,6 +227,14 @@ final class ProduceCall {
      */
     private boolean isProducerIdInvented(byte[] batch) {
         return Batches.producerId(batch) >= directory.broker().cluster().nextProducerId();
+    }
+
+    private boolean mayHaveOvertaken(Topic topic, int index, byte[] batch) {
+        if (!wantsReply || Batches.producerId(batch) >= 0 || !exchange.isFromLibrdkafka()) {
+            return false;
+        }
+        Route route = directory.catalog().routeOf(topic, index);
+        return !gate.admits(route, directory.hasJustArrived(route), Batches.baseTimestamp(batch));
     }
 
     private void holdOthersBack() {
