@@ -5,14 +5,17 @@ other two replicas cut off from each other, and resigning in turn, it had copied
 
 **Cause.** The copy belonged to the follower's role, which ended with each epoch. And a reply that came after its request had been repeated was thrown away.
 
-**Fix.** All that is copied is committed, so the role now goes on under a new leader that was in sync under the old one (`JournalRow.isLedByMemberOf`). After any other
-election, such as one that compared logs, the new leader's history may differ, and the copy still begins again. `RangePuller` takes the answer to any request made since its last progress.
+**Fix.** All that is copied is committed, so the role now goes on under a new leader that was in sync under the old one (`JournalRow.isLedByMemberOf`).
+`RangePuller` takes the answer to any request made since its last progress.
 
 Doubling the patience at each timeout would also have ended the second case, but a source that had been cut off for a minute would then have been waited for that long again.
 
 **Cost.** None measured. A slow source may read a range twice.
 
-**Still open.** A restart of the copying node itself begins the copy again. Copies count only when the state that they lead to is installed, and recovery
-discards the rest. Keeping them needs that state and the progress in each checkpoint, and a proof that the journal's history is still the same. This has not been tried. It costs time, and no data.
+**Its own restart.** That began the copy again too, since recovery discarded copies whose state hadn't been installed. Now the log and each checkpoint name the open
+transfer's goal: a position, its epoch and that epoch's id. A restart, or an election that compared logs, only suspends the transfer. It goes on if the leader's
+present state has that same entry in its history, and is abandoned otherwise, or as soon as the replica commits anything, or if recovery met any loss. Progress isn't
+stored: `KeptCopies` looks in the index for what is there. That costs a new kind of log record and a list at the end of checkpoints, which an earlier
+build can't use. A full disk keeps such copies until it has been left out for 10 s, where a restart used to free them.
 
-**Tests.** `RebuildProgressTest`, `InterruptedCatchUpTest`.
+**Tests.** `RebuildProgressTest`, `InterruptedCatchUpTest`, `InterruptedTransferTest`.

@@ -83,8 +83,8 @@ public interface Replica extends JournalLog {
 
     /**
      * Stores batches taken from another replica: to mend damage, or ahead of an {@link #install}. They replace any with
-     * the same offsets. Those beyond the present state are kept, though it doesn't know them, until the next install,
-     * {@link #abandonCopies} or restart.
+     * the same offsets. Those beyond the present state are kept, though it doesn't know them, until the next install or
+     * {@link #abandonCopies}. A restart does as {@link #suspendCopies} does.
      */
     void storeCopies(List<CommittedBatch> batches);
 
@@ -105,6 +105,18 @@ public interface Replica extends JournalLog {
 
     /** No {@link #install} will follow for the copies stored so far. */
     void abandonCopies();
+
+    /** Keeps the copies stored so far, if their goal is known, for {@link #aimCopiesAt}. The next commit abandons them. */
+    void suspendCopies();
+
+    /**
+     * Names the state that the next copies lead to. Returns true if suspended ones are of the same history, and count
+     * again. Otherwise they are abandoned.
+     */
+    boolean aimCopiesAt(JournalState goal);
+
+    /** How far from its start the copies that await an install cover a range of the goal's, without a gap. Blocks. */
+    long copiedEnd(OffsetRange range, JournalState goal, int maxBatches);
 
     /**
      * Jumps to a later state of the journal, whose retained batches are all here by now, and drops the uncommitted

@@ -1,5 +1,7 @@
 package quire.broker.catchup;
 
+import quire.model.OffsetRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.replica.LocalJournal;
 import quire.model.Network;
@@ -21,19 +23,22 @@ public final class CatchUp {
     private final Network network;
     private final CatchUpBudget budget;
     private final RangePuller puller;
+    private final KeptCopies kept;
     private final boolean firstRound;
     private @Nullable JournalState target;
+    private boolean isLookingForCopies;
     private boolean hasBegun;
     private int ticksUntilAsking;
     private int fruitlessTicks;
 
     /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
     public CatchUp(
-            LocalJournal journal, Network network, CatchUpBudget budget, RangePuller puller, boolean firstRound) {
+            LocalJournal journal, Network network, CatchUpBudget budget, RangePuller puller, KeptCopies kept, boolean firstRound) {
         this.journal = journal;
         this.network = network;
         this.budget = budget;
         this.puller = puller;
+        this.kept = kept;
         this.firstRound = firstRound;
     }
 
@@ -44,10 +49,24 @@ public final class CatchUp {
 
     public void onState(State state) {
         if (target == null) {
-            target = JournalState.decode(state.encoded());
-            puller.want(StateDiff.rangesAdded(journal.replica().state(), target), target.position());
+            aimAt(JournalState.decode(state.encoded()));
         }
         proceed();
+    }
+
+    private void aimAt(JournalState goal) {
+        target = goal;
+        List<OffsetRange> ranges = StateDiff.rangesAdded(journal.replica().state(), goal);
+        isLookingForCopies = journal.replica().aimCopiesAt(goal);
+        if (isLookingForCopies) {
+            // The next tick goes on, if this round hasn't ended by then.
+            kept.subtractFrom(ranges, goal, lacking -> {
+                isLookingForCopies = false;
+                puller.want(lacking, goal.position());
+            });
+        } else {
+            puller.want(ranges, goal.position());
+        }
     }
 
     public void onBatches(SomeBatches batches) {
@@ -99,6 +118,6 @@ public final class CatchUp {
     /** The state to jump to, once all its batches are here. */
     @Nullable
     public JournalState result() {
-        return puller.isDone() ? target : null;
+        return !isLookingForCopies && puller.isDone() ? target : null;
     }
 }

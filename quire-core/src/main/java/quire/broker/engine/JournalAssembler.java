@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.broker.catchup.KeptCopies;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quire.broker.EngineConfig;
@@ -82,13 +83,14 @@ final class JournalAssembler {
         var journal = new LocalJournal(
                 config.self(), row, replica, store.finishedRun(), cluster::topology, host::elapsedNanos);
         Supplier<RangePuller> pullers = () -> new RangePuller(journal, messenger, store::isBacklogged, telemetry);
+        var kept = new KeptCopies(replica, host.maintenance(), host.engine());
         var salvage = new Salvage(store, cluster.catalog());
         var moves = new JournalMoves(journal, cluster, salvage, messenger, messenger::tellController, onMoved);
         var roles = new RoleSwitch(
                 journal,
                 messenger,
                 leaders,
-                () -> new FollowerRole(journal, messenger, catchUpBudget, pullers),
+                () -> new FollowerRole(journal, messenger, catchUpBudget, pullers, kept),
                 telemetry,
                 moves::act,
                 scheduler);

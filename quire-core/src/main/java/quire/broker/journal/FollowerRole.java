@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import quire.broker.catchup.KeptCopies;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.catchup.CatchUp;
@@ -22,17 +23,19 @@ public final class FollowerRole {
     private final Surroundings surroundings;
     private final CatchUpBudget budget;
     private final Supplier<RangePuller> pullers;
+    private final KeptCopies kept;
     private final TrimPollTimer trimPoll = new TrimPollTimer();
     private JournalFollower follower;
     private @Nullable CatchUp catchUp;
     private int ticksSinceRound = ROUND_GAP_TICKS;
 
     public FollowerRole(
-            LocalJournal journal, Surroundings surroundings, CatchUpBudget budget, Supplier<RangePuller> pullers) {
+            LocalJournal journal, Surroundings surroundings, CatchUpBudget budget, Supplier<RangePuller> pullers, KeptCopies kept) {
         this.journal = journal;
         this.surroundings = surroundings;
         this.budget = budget;
         this.pullers = pullers;
+        this.kept = kept;
         this.follower = beginEpoch();
     }
 
@@ -58,14 +61,14 @@ public final class FollowerRole {
                 // The leader can stream after all, and commits may be waiting for this replica.
                 if (catchUp != null
                         && JournalFollower.holds(journal.replica(), append.position(), append.epochBefore())) {
-                    end();
+                    abandonCopying();
                 }
                 follower.onAppend(append);
             }
             case ReplicationMessage.Probe _ -> follower.describeLog();
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
-                catchUp = new CatchUp(journal, surroundings, budget, pullers.get(), ticksSinceRound >= ROUND_GAP_TICKS);
+                catchUp = new CatchUp(journal, surroundings, budget, pullers.get(), kept, ticksSinceRound >= ROUND_GAP_TICKS);
                 catchUp.proceed();
             }
             default -> {}
@@ -87,7 +90,12 @@ public final class FollowerRole {
         } else if (message instanceof CopyMessage.SomeBatches batches) {
             catchUp.onBatches(batches);
         }
-        JournalState copied = catchUp.result();
+        return jumpIfCopied();
+    }
+
+    /** Returns whether it has. An earlier round may turn out to have copied everything, so no message need prompt this. */
+    boolean jumpIfCopied() {
+        JournalState copied = catchUp == null ? null : catchUp.result();
         if (copied == null) {
             return false;
         }
@@ -96,7 +104,7 @@ public final class FollowerRole {
         if (jumps) {
             journal.install(copied);
         }
-        end();
+        abandonCopying();
         ticksSinceRound = 0;
         follower.describeLog();
         return jumps;
@@ -126,7 +134,7 @@ public final class FollowerRole {
         }
         // Copies that await an install never expire, and may be what fills the disk.
         if (isLeftOutFull() && trimPoll.hasLasted()) {
-            end();
+            abandonCopying();
         }
     }
 
@@ -139,12 +147,17 @@ public final class FollowerRole {
         }
     }
 
-    /** Ends any copying. */
-    public void end() {
+    /** A later role, or a later process, may go on with what was copied. */
+    void end() {
         if (catchUp != null) {
             catchUp = null;
             budget.finish(journal.id());
-            journal.replica().abandonCopies();
+            journal.replica().suspendCopies();
         }
+    }
+
+    private void abandonCopying() {
+        end();
+        journal.replica().abandonCopies();
     }
 }

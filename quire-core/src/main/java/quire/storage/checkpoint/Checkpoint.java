@@ -1,5 +1,6 @@
 package quire.storage.checkpoint;
 
+import quire.storage.replica.Transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,7 +37,19 @@ public record Checkpoint(
         List<FileImage> files,
         List<FileImage> removedFiles,
         List<IndexRun> runs,
-        List<ReplicaImage> replicas) {
+        List<ReplicaImage> replicas,
+        List<TransferImage> transfers) {
+    /** One that may be resumed, of the replica with this key. */
+    record TransferImage(int key, Transfer transfer, long bytes) {
+        void write(ByteWriter out) {
+            out.int32(key).struct(transfer, Transfer::write).int64(bytes);
+        }
+
+        static TransferImage read(ByteReader in) {
+            return new TransferImage(in.int32(), in.struct(Transfer::read), in.int64());
+        }
+    }
+
 
     record FileImage(long address, int salt, long length) {
         static FileImage of(DataFile file) {
@@ -130,7 +143,7 @@ public record Checkpoint(
     /** As the first in a file. It must already name all the data files. */
     Checkpoint with(List<ReplicaImage> whole) {
         return new Checkpoint(
-                identity, sequence, diskId, logAddress, nextSortedAddress, health, files, List.of(), runs, whole);
+                identity, sequence, diskId, logAddress, nextSortedAddress, health, files, List.of(), runs, whole, transfers);
     }
 
     /** What later checkpoints build on comes first. A restart reads the rest of only the last. */
@@ -145,7 +158,8 @@ public record Checkpoint(
                 .int64(nextSortedAddress)
                 .constant(health);
         out.list(runs, (run, o) -> o.string(run.name()).int64(run.length()));
-        return out.list(replicas, ReplicaImage::writeRest).toArray();
+        out.list(replicas, ReplicaImage::writeRest);
+        return (transfers.isEmpty() ? out : out.list(transfers, TransferImage::write)).toArray();
     }
 
     /** The last of one file's checkpoints, made whole by those before it. */
@@ -166,7 +180,8 @@ public record Checkpoint(
                 List.copyOf(files.values()),
                 List.of(),
                 in.list(i -> new IndexRun(i.string(), i.int64())),
-                in.list(i -> ReplicaImage.readRest(i, states)));
+                in.list(i -> ReplicaImage.readRest(i, states)),
+ in.isAtEnd() ? List.of() : in.list(TransferImage::read));
     }
 
     private static StoreIdentity readChanges(

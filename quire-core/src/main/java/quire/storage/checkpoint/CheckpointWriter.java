@@ -1,5 +1,6 @@
 package quire.storage.checkpoint;
 
+import quire.storage.replica.Transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -157,6 +158,7 @@ public final class CheckpointWriter {
         files.segmentsFrom(growingSegmentAddress).forEach(file -> dataFiles.put(file.address(), file));
         List<Checkpoint.ReplicaImage> images = new ArrayList<>();
         List<Checkpoint.ReplicaImage> whole = new ArrayList<>();
+        List<Checkpoint.TransferImage> transfers = new ArrayList<>();
         List<Memtable.Taken> memtables = new ArrayList<>();
         Map<Integer, Seen> nowSeen = new HashMap<>();
         for (StoredReplica replica : replicas) {
@@ -166,6 +168,9 @@ public final class CheckpointWriter {
             images.add(image);
             if (inventory.whole) {
                 whole.add(image.startsWhole() ? image : image.with(contents.state()));
+            }
+            if (contents.resumable() instanceof Transfer transfer) {
+                transfers.add(new Checkpoint.TransferImage(contents.key(), transfer, contents.transferBytes()));
             }
             memtables.add(contents.memtable().take());
             nowSeen.put(contents.key(), new Seen(contents.state(), replica.committedEnd()));
@@ -181,7 +186,8 @@ public final class CheckpointWriter {
                 dataFiles.values().stream().map(Checkpoint.FileImage::of).toList(),
                 inventory.removed.stream().map(Checkpoint.FileImage::of).toList(),
                 new ArrayList<>(inventory.runs),
-                images);
+                images,
+                transfers);
         noteSegments(checkpoint.files());
         return new Draft(inventory, checkpoint, whole, memtables, work, log.records());
     }

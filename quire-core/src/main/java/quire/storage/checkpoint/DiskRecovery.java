@@ -83,6 +83,10 @@ public final class DiskRecovery {
         }
         for (ReplicaReplay replica : replicas) {
             disownedRecords |= replica.disownUnapplied(unusedAddress);
+            if (!losses.isEmpty()) {
+                // Copying afresh is surer than looking for what the loss has taken.
+                replica.tail().contents().abandonIfSuspended();
+            }
         }
     }
 
@@ -124,6 +128,7 @@ public final class DiskRecovery {
                 0,
                 DataFile.FIRST_SORTED_ADDRESS,
                 IndexHealth.Level.NONE,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

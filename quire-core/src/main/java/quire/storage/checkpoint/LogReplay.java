@@ -41,6 +41,9 @@ final class LogReplay {
         for (Checkpoint.ReplicaImage image : checkpoint.replicas()) {
             byKey.put(image.key(), new ReplicaReplay(image));
         }
+        for (Checkpoint.TransferImage transfer : checkpoint.transfers()) {
+            Objects.requireNonNull(byKey.get(transfer.key())).beginWith(transfer);
+        }
         loading = forEachReplica(ReplicaReplay::tail);
     }
 
@@ -114,7 +117,7 @@ final class LogReplay {
                                 Checkpoint.ReplicaImage.empty(key, record.body().int32())));
             case DROP -> byKey.remove(key);
             case MARK, END -> {}
-            case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE -> {
+            case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE, TRANSFER -> {
                 if (byKey.get(key) instanceof ReplicaReplay replica) {
                     replica.enqueue(record);
                 }

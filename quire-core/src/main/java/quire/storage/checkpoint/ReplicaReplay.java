@@ -1,5 +1,6 @@
 package quire.storage.checkpoint;
 
+import quire.storage.replica.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class ReplicaReplay {
     private @Nullable JournalTail tail;
     private @Nullable JournalState loadedState;
     private @Nullable Rewrite rewrite;
+    private Checkpoint.@Nullable TransferImage checkpointedTransfer;
     /** The address of an entry that it has lost. Nothing after that can be applied. */
     private long lostFrom = -1;
 
@@ -27,11 +29,19 @@ final class ReplicaReplay {
         this.image = image;
     }
 
+    /** Comes before the state is loaded. */
+    void beginWith(Checkpoint.TransferImage transfer) {
+        checkpointedTransfer = transfer;
+    }
+
     /** The first call loads the state. */
     JournalTail tail() {
         if (tail == null) {
             tail = new JournalTail(image.toContents());
             loadedState = tail.contents().state();
+            if (checkpointedTransfer != null) {
+                tail.contents().restore(checkpointedTransfer.transfer(), checkpointedTransfer.bytes());
+            }
         }
         return tail;
     }
@@ -92,6 +102,7 @@ final class ReplicaReplay {
                 int transfer = body.int32();
                 tail.install(JournalState.decode(body.bytes()), transfer, record.address());
             }
+            case TRANSFER -> tail.contents().restore(record.afterCommittedEnd().struct(Transfer::read), 0);
             case REWRITE -> {
                 long count = record.afterCommittedEnd().int64() - record.committedEnd();
                 rewrite = new Rewrite(record.address(), record.committedEnd(), count, new ArrayList<>());

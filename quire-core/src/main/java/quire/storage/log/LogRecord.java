@@ -76,7 +76,9 @@ public record LogRecord(long address, ByteBuffer bytes) {
         /** Committed end (8), end (8). The entries between them follow once more, and replace the old only if all do. */
         REWRITE(9),
         /** No body. It follows the last write to a segment, and is no part of the log: the next write replaces it. */
-        END(10);
+        END(10),
+        /** Committed end (8), then the number and the goal of the transfer whose copies follow. */
+        TRANSFER(11);
 
         private final int code;
 
@@ -101,7 +103,7 @@ public record LogRecord(long address, ByteBuffer bytes) {
     private static int leastLength(Kind kind) {
         return switch (kind) {
             case BATCH, COPY -> BATCH_HEADER_BYTES + Batches.HEADER_BYTES;
-            case CONTROL, TRUNCATE, INSTALL, REWRITE -> HEADER_BYTES + Long.BYTES;
+            case CONTROL, TRUNCATE, INSTALL, REWRITE, TRANSFER -> HEADER_BYTES + Long.BYTES;
             default -> HEADER_BYTES;
         };
     }
@@ -172,14 +174,14 @@ public record LogRecord(long address, ByteBuffer bytes) {
         return kind() == Kind.BATCH || kind() == Kind.COPY;
     }
 
-    /** For BATCH, CONTROL, TRUNCATE, INSTALL and REWRITE. */
+    /** For BATCH, CONTROL, TRUNCATE, INSTALL, REWRITE and TRANSFER. */
     public long committedEnd() {
         return kind() == Kind.BATCH
                 ? bytes.getLong(POSITION_AT) - bytes.getInt(UNCOMMITTED_AT)
                 : bytes.getLong(HEADER_BYTES);
     }
 
-    /** The rest of the body, for CONTROL, TRUNCATE, INSTALL and REWRITE. */
+    /** The rest of the body, for CONTROL, TRUNCATE, INSTALL, REWRITE and TRANSFER. */
     public ByteReader afterCommittedEnd() {
         ByteReader in = body();
         in.int64();

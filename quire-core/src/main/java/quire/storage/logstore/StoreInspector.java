@@ -89,7 +89,7 @@ public final class StoreInspector {
             case COPY -> describe(record.indexEntry());
             case CONTROL -> describe(record.entry()) + " " + record.entry().payload();
             case TRUNCATE, REWRITE -> "end=" + record.afterCommittedEnd().int64();
-            case INSTALL -> "committed=" + record.committedEnd();
+            case INSTALL, TRANSFER -> "committed=" + record.committedEnd();
             case CREATE, DROP, MARK, END -> "";
         };
     }

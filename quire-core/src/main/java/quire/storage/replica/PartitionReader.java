@@ -272,6 +272,24 @@ public final class PartitionReader {
         }
     }
 
+    /** @param bornMillis an older copy is of a dropped piece that had the same id */
+    long copiedEnd(OffsetRange range, long bornMillis, int maxBatches) {
+        long end = range.from();
+        try {
+            Walk walk = new Walk(range, end);
+            for (int i = 0; i < maxBatches && end < range.to(); i++) {
+                IndexEntry entry = walk.next();
+                if (!replica.awaitsInstall(entry) || entry.timeMillis() < bornMillis) {
+                    break;
+                }
+                end = entry.endOffset();
+            }
+        } catch (IOException _) {
+            // A gap, or an index that can't be read just now. Either way the rest is copied.
+        }
+        return end;
+    }
+
     private long version() {
         return index.version() + files.version();
     }

@@ -1,5 +1,6 @@
 package quire.storage.replica;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -18,7 +19,8 @@ import quire.storage.index.Memtable;
  * What one replica retains, as other threads may see it. The engine thread changes it.
  *
  * <p>A <i>transfer</i> is the batches that one round of catching up copies here. They count while it is open, and for good
- * once the state that they lead up to is installed. The <i>key</i> names this replica in records and in the index.
+ * once the state that they lead up to is installed. One that is interrupted is <i>suspended</i>: its copies stay
+ * only until an entry is applied, since that may be of another history. The <i>key</i> names this replica in records and in the index.
  */
 public final class ReplicaContents {
     public static final int NO_TRANSFER = 0;
@@ -44,6 +46,10 @@ public final class ReplicaContents {
     private volatile List<Truncation> truncations;
     private volatile EarlyTrims earlyTrims = EarlyTrims.NONE;
     private volatile boolean dropped;
+    /** Null unless the open transfer's goal is in the log. */
+    private @Nullable Transfer resumable;
+
+    private boolean isSuspended;
     private long transferBytes;
     private long deaths;
 
@@ -136,10 +142,12 @@ public final class ReplicaContents {
 
     /** @param located where the batch lies. It is indexed first, since readers may ask for it at once. */
     void applyBatch(Entry entry, Payload.Batch batch, IndexEntry located) {
+        abandonIfSuspended();
         state().applyBatch(entry, batch, located.sizeBytes(), () -> memtable.addCommitted(located));
     }
 
     void applyControl(Entry entry) {
+        abandonIfSuspended();
         state().apply(entry);
         if (entry.payload() instanceof Payload.DeletePartitions(var ids)) {
             ids.forEach(id -> memtable.forget(id, entry.timeMillis() + 1));
@@ -186,8 +194,51 @@ public final class ReplicaContents {
     /** The copies of any other transfer that wasn't installed are dead from now on. */
     void setOpenTransfer(int transfer) {
         deaths += transferBytes > 0 ? 1 : 0;
-        transferBytes = 0;
+        forgetTransfer();
         basis = new Basis(basis.state, transfer, basis.installedTransfers);
+    }
+
+    private void forgetTransfer() {
+        transferBytes = 0;
+        resumable = null;
+        isSuspended = false;
+    }
+
+    public @Nullable Transfer resumable() {
+        return resumable;
+    }
+
+    public long transferBytes() {
+        return transferBytes;
+    }
+
+    /** Opens it, or goes on with it. */
+    void aim(Transfer transfer) {
+        if (transfer.number() != openTransfer()) {
+            setOpenTransfer(transfer.number());
+        }
+        resumable = transfer;
+        isSuspended = false;
+    }
+
+    /** For recovery, which leaves it suspended. */
+    public void restore(Transfer transfer, long moreBytes) {
+        aim(transfer);
+        transferBytes += moreBytes;
+        isSuspended = true;
+    }
+
+    void suspendTransfer() {
+        isSuspended = true;
+        if (resumable == null) {
+            abandonIfSuspended();
+        }
+    }
+
+    public void abandonIfSuspended() {
+        if (isSuspended) {
+            setOpenTransfer(NO_TRANSFER);
+        }
     }
 
     void install(JournalState state, int transfer) {
@@ -202,7 +253,7 @@ public final class ReplicaContents {
         for (long id : memtable.partitionIds()) {
             memtable.forget(id, state.partition(id) instanceof Partition held ? held.bornMillis() : Long.MAX_VALUE);
         }
-        transferBytes = 0;
+        forgetTransfer();
         noteStateTrimmed();
     }
 

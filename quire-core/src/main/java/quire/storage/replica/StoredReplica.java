@@ -1,5 +1,6 @@
 package quire.storage.replica;
 
+import quire.partition.Partition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,6 +35,8 @@ public final class StoredReplica implements Replica {
     private final FreshReader fresh;
     private final RandomGenerator random;
     private long flushedEnd;
+    /** Where the next copies lead, until the log has been told. */
+    private @Nullable Transfer unloggedGoal;
     /** The last install's record, and the position that it jumped to. */
     private long installAddress = -1;
 
@@ -162,10 +165,43 @@ public final class StoredReplica implements Replica {
 
     /** Random rather than counted, since a count could repeat after a crash and revive abandoned copies. */
     private int transfer() {
+        contents.abandonIfSuspended();
         if (contents.openTransfer() == ReplicaContents.NO_TRANSFER) {
             contents.setOpenTransfer(random.nextInt(IndexEntry.FIRST_TRANSFER, Integer.MAX_VALUE));
         }
+        if (unloggedGoal != null) {
+            Transfer aimed = unloggedGoal.numbered(contents.openTransfer());
+            unloggedGoal = null;
+            log.append(Kind.TRANSFER, contents.key(), startBody().struct(aimed, Transfer::write).toArray());
+            contents.aim(aimed);
+        }
         return contents.openTransfer();
+    }
+
+    @Override
+    public boolean aimCopiesAt(JournalState goal) {
+        Transfer earlier = contents.resumable();
+        boolean resumes = earlier != null && earlier.leadsTo(goal);
+        if (earlier != null && resumes) {
+            contents.aim(earlier);
+        } else {
+            abandonCopies();
+        }
+        unloggedGoal = Transfer.towards(goal);
+        return resumes;
+    }
+
+    @Override
+    public long copiedEnd(OffsetRange range, JournalState goal, int maxBatches) {
+        return goal.partition(range.partitionId()) instanceof Partition partition
+                ? reader.copiedEnd(range, partition.bornMillis(), maxBatches)
+                : range.from();
+    }
+
+    @Override
+    public void suspendCopies() {
+        unloggedGoal = null;
+        contents.suspendTransfer();
     }
 
     @Override
@@ -191,12 +227,15 @@ public final class StoredReplica implements Replica {
 
     @Override
     public void abandonCopies() {
+        unloggedGoal = null;
         contents.setOpenTransfer(ReplicaContents.NO_TRANSFER);
     }
 
     @Override
     public void install(JournalState state) {
         require(state.position() >= committedEnd(), "install a state at", state.position());
+        unloggedGoal = null;
+        contents.abandonIfSuspended();
         int transfer = contents.openTransfer();
         byte[] body = startBody().int32(transfer).bytes(state.encode()).toArray();
         flushedEnd = Math.min(flushedEnd, committedEnd());

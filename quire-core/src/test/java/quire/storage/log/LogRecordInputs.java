@@ -26,7 +26,7 @@ public final class LogRecordInputs {
             case BATCH -> List.of(record.entry(), record.indexEntry(), record.committedEnd());
             case COPY -> List.of(record.batch(), record.indexEntry());
             case CONTROL -> List.of(record.committedEnd(), record.entry());
-            case TRUNCATE, INSTALL, REWRITE -> List.of(record.committedEnd(), record.afterCommittedEnd());
+            case TRUNCATE, INSTALL, REWRITE, TRANSFER -> List.of(record.committedEnd(), record.afterCommittedEnd());
             case CREATE, DROP, MARK, END -> {}
         }
     }

@@ -111,22 +111,47 @@ final class ModelledJournal {
 
     /** Copies what another replica has committed beyond this one, with {@code pause} between the parts. */
     void transfer(int entriesAhead, boolean completes, Runnable pause) {
-        History ahead = history.upTo(replica().committedEnd());
-        epoch++;
-        for (int i = 0; i < entriesAhead; i++) {
-            extend(ahead, somePayload(ahead));
-        }
+        History ahead = beyond(history.upTo(replica().committedEnd()), entriesAhead);
         for (OffsetRange range : StateDiff.rangesAdded(replica().state(), ahead.state())) {
             replica().storeCopies(ahead.read(range));
             pause.run();
         }
         if (completes) {
-            promisedEnd = Math.min(promisedEnd, replica().committedEnd());
-            replica().install(JournalState.decode(ahead.state().encode()));
-            history = ahead;
+            install(ahead);
         } else {
             replica().abandonCopies();
         }
+    }
+
+    /** What another replica may have committed after these entries, in an epoch of its own. */
+    History beyond(History known, int entriesAhead) {
+        History ahead = known.upTo(known.entries().size());
+        epoch++;
+        for (int i = 0; i < entriesAhead; i++) {
+            extend(ahead, somePayload(ahead));
+        }
+        return ahead;
+    }
+
+    /** Copies what it lacks, as a catch-up does, and returns how many offsets it had already. */
+    long copyTowards(History goal, Runnable pause) {
+        boolean resumes = replica().aimCopiesAt(goal.state());
+        long kept = 0;
+        for (OffsetRange range : StateDiff.rangesAdded(replica().state(), goal.state())) {
+            long from = resumes ? replica().copiedEnd(range, goal.state(), Integer.MAX_VALUE) : range.from();
+            kept += from - range.from();
+            if (from < range.to()) {
+                replica().storeCopies(goal.read(new OffsetRange(range.partitionId(), from, range.to())));
+            }
+            pause.run();
+        }
+        return kept;
+    }
+
+    void install(History goal) {
+        promisedEnd = Math.min(promisedEnd, replica().committedEnd());
+        replica().install(JournalState.decode(goal.state().encode()));
+        history = goal;
     }
 
     void mend(OffsetRange range) {

@@ -1,12 +1,12 @@
 package quire.simulator.scenarios;
 
+import java.util.List;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.BrokerStatus;
 import quire.broker.Outcome;
 import quire.model.NodeInfo;
@@ -55,7 +55,6 @@ class RebuildProgressTest extends OneJournalStory {
     }
 
     @Test
-    @ExpectedToFail("copies count only once the state that they lead to is installed")
     void aRebuildKeepsWhatItHasCopiedWhenItsOwnNodeRestarts() {
         rebuildTenths(9);
 
@@ -111,5 +110,40 @@ class RebuildProgressTest extends OneJournalStory {
         } while (write.awaitOutcome() != Outcome.OK
                 && cluster.elapsed().minus(began).toSeconds() < 120);
         return cluster.elapsed().minus(began);
+    }
+
+    @Test
+    void aRebuildEndsThoughItsNodeStopsOrLosesPowerEveryFewSeconds() {
+        rebuildTenths(1);
+
+        for (int life = 0; life < 10 && !orders.inSync().contains(c); life++) {
+            if (life % 2 == 0) {
+                c.losePower();
+            } else {
+                c.stopCleanly();
+                cluster.runUntil(() -> !c.isRunning(), ofSeconds(5));
+            }
+            c.start();
+            cluster.runFor(ofSeconds(5));
+        }
+
+        assertThat(orders.inSync()).contains(c);
+        assertThat(orders.consumeAllFrom(c)).hasSize(MESSAGES);
+    }
+
+    @Test
+    void itGoesOnToWhatTheJournalHasBecomeMeanwhile() {
+        rebuildTenths(9);
+        c.kill();
+        a.restart();
+        orders.fill(200);
+        cluster.await(orders.trimVia(orders.leader(), 1000));
+        List<String> retained = orders.consumeAll();
+
+        c.start();
+        cluster.runUntil(() -> orders.inSync().contains(c), ofSeconds(60));
+
+        assertThat(copied()).isLessThan(JOURNAL_BYTES / 2);
+        assertThat(orders.consumeAllFrom(c)).isEqualTo(retained);
     }
 }
