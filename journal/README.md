@@ -182,7 +182,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [copies-on-one-host](copies-on-one-host.md): all three copies could lie on one machine
 - [rebuilding-on-a-full-node](rebuilding-on-a-full-node.md): moves to a full node never ended, and a full node was never replaced
 - [intact-messages-before-a-hole](intact-messages-before-a-hole.md): an accepted loss sets aside what it can no longer serve
-- [a-rebuild-that-never-ended](a-rebuild-that-never-ended.md): copying outlasts a change of leader, and a slow source
+- [a-rebuild-that-never-ended](a-rebuild-that-never-ended.md): copying outlasts a change of leader, a restart, and a slow source
 - [stuck-but-ready](stuck-but-ready.md): a node whose event loops or coordinator were frozen said that it was ready
 - [keys-without-an-order](keys-without-an-order.md): requests whose keys hashed alike held a thread for seconds
 - [answering-pings-is-not-working](answering-pings-is-not-working.md): a node that got no metadata was given journals, and kept them
@@ -210,7 +210,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [what-an-old-catalog-undid](what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords
 - [producer-ids-chosen-to-collide](producer-ids-chosen-to-collide.md): a tenant could slow its neighbours' writes
 - [a-producer-older-than-a-forgotten-name](a-producer-older-than-a-forgotten-name.md): "out of order" after 10,000 other deletions
-- [moves-reorder-plain-producers](moves-reorder-plain-producers.md): open, since such batches carry no sequence
+- [moves-reorder-plain-producers](moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
+- [a-handoff-too-large-for-the-path](a-handoff-too-large-for-the-path.md): a leader that can't get a handoff gives way to a follower that can
 - [a-state-too-large-to-send](a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
 - [read-errors-during-an-accepted-loss](read-errors-during-an-accepted-loss.md): what is set aside waits for errors to pass
 - [a-duplicate-that-outwaited-a-restart](a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart

@@ -4,6 +4,7 @@ import quire.model.ByteWriter;
 import quire.model.CommittedBatch;
 import quire.model.Kinds;
 import quire.model.Message;
+import quire.protocol.HistoryMessage.BatchesSent;
 import quire.protocol.HistoryMessage.CancelQuery;
 import quire.protocol.HistoryMessage.EpochFound;
 import quire.protocol.HistoryMessage.FindEpoch;
@@ -45,6 +46,7 @@ final class HistoryKinds {
                         FindEpoch.class,
                         (m, out) -> query(m, out).int32(m.epoch()),
                         in -> new FindEpoch(in.int64(), in.string(), in.struct(PieceRef::read), in.int64(), in.int32()))
+                .add(76, BatchesSent.class, (m, out) -> out.int64(m.id()), in -> new BatchesSent(in.int64()))
                 .add(67, CancelQuery.class, (m, out) -> out.int64(m.id()), in -> new CancelQuery(in.int64()))
                 .add(
                         68,

@@ -50,6 +50,7 @@ import quire.protocol.CopyMessage.WantState;
 import quire.protocol.LinkMessage.DelayProbe;
 import quire.protocol.LinkMessage.DelayReport;
 import quire.protocol.MoveMessage.AuditPieces;
+import quire.protocol.MoveMessage.CanContinue;
 import quire.protocol.MoveMessage.Handoffs;
 import quire.protocol.MoveMessage.RequestMoves;
 import quire.protocol.MoveMessage.WantHandoffs;
@@ -198,6 +199,11 @@ public final class Messages {
                     Handoffs.class,
                     (m, out) -> out.int32(m.journal()).int32(m.lossEpoch()).structs(m.handoffs(), Handoff::write),
                     in -> new Handoffs(in.int32(), in.int32(), in.structs(Handoff::read)))
+            .add(
+                    27,
+                    CanContinue.class,
+                    (m, out) -> out.int32(m.journal()).int32(m.epoch()).struct(m.route(), Route::write),
+                    in -> new CanContinue(in.int32(), in.int32(), in.struct(Route::read)))
             .add(
                     23,
                     ReadyToMove.class,

@@ -160,6 +160,12 @@ public final class JournalLeader {
                 new JournalRequest.Resign(inSync.row().id(), inSync.row().epoch(), successor, false));
     }
 
+    /** The same, at once, and so that this node isn't given the journal back for a while. */
+    public void resignAsUnfit() {
+        membership.request(
+                new JournalRequest.Resign(inSync.row().id(), inSync.row().epoch(), JournalRow.NOBODY, true));
+    }
+
     /**
      * The {@link Headroom} of the disks that commits wait for. One that alone is short of space doesn't count until it is
      * full, since the other two will then go on without it.

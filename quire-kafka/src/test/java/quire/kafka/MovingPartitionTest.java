@@ -1,12 +1,5 @@
 package quire.kafka;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import java.util.stream.Stream;
-import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.compress.Compression;
-import java.nio.charset.StandardCharsets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.Requests.batch;
 import static quire.kafka.Requests.fetch;
@@ -15,9 +8,14 @@ import static quire.kafka.Requests.values;
 import static quire.kafka.Requests.write;
 import static quire.kafka.TestServer.await;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -32,6 +30,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -324,7 +324,8 @@ class MovingPartitionTest {
     }
 
     private void nameProducer(String software) {
-        producer.send(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2"), 3);
+        producer.send(
+                new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("2"), 3);
         producer.receive(ApiVersionsResponseData.class);
     }
 

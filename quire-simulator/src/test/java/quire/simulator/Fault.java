@@ -19,6 +19,7 @@ enum Fault {
     TWO_NODE_CUT,
     SLOW_DISK,
     FULL_DISK,
+    LARGE_PACKETS_LOST,
     CONTROLLER_CHANGE;
 
     /** Returns what ends it. */
@@ -40,6 +41,7 @@ enum Fault {
             case TWO_NODE_CUT -> network.cut(node, peer);
             case SLOW_DISK -> node.slowDisk(ofMillis(world.between(50, 8000)));
             case FULL_DISK -> node.fillDisk(world.between(1, 100_000));
+            case LARGE_PACKETS_LOST -> network.loseLargeMessages(node, true);
             case CONTROLLER_CHANGE -> cluster.deposeController();
         }
         return switch (this) {
@@ -49,6 +51,7 @@ enum Fault {
             case ONE_WAY_CUT, TWO_NODE_CUT -> () -> network.mend(node, peer);
             case SLOW_DISK -> () -> node.slowDisk(Duration.ZERO);
             case FULL_DISK -> node::freeDisk;
+            case LARGE_PACKETS_LOST -> () -> network.loseLargeMessages(node, false);
             case CONTROLLER_CHANGE -> () -> {};
         };
     }

@@ -15,10 +15,10 @@ import quire.protocol.MoveMessage;
 import quire.protocol.PieceRepairs;
 
 /** Follows the moves that are under way, whoever asked for them: to aim faults at them, to time them, and to count. */
-final class MoveWatch {
+public final class MoveWatch {
     private static final long FINISH_LIMIT = 10 * World.SECOND;
 
-    enum Step {
+    public enum Step {
         REQUEST(Situation.FAULT_AFTER_THE_REQUEST),
         ROUTE(Situation.FAULT_AFTER_THE_ROUTE),
         SEAL(Situation.FAULT_AFTER_THE_SEAL),

@@ -39,6 +39,7 @@ final class Nemesis {
         perhaps(0.2, this::splitNetwork);
         perhaps(0.2, this::starveOfMetadata);
         perhaps(0.25, this::killLanes);
+        perhaps(0.2, this::stickThread);
         perhaps(0.2, this::cutOffTheController);
         perhaps(0.3, this::outage);
         perhaps(0.4, this::restoreOldDisk);
@@ -192,6 +193,12 @@ final class Nemesis {
         boolean outwards = world.chance(0.5);
         for (SimulatedNode peer : world.chance(0.5) ? cluster.nodes() : List.of(victim())) {
             endLater(cluster.network().killLane(outwards ? node : peer, outwards ? peer : node, lane));
+        }
+    }
+
+    private void stickThread() {
+        if (victim().process() instanceof NodeProcess process) {
+            endLater(process.stickOneThread());
         }
     }
 

@@ -17,6 +17,11 @@ public final class SimulatedNetwork {
     private static final int MAX_NODES = 64;
     private static final int LANES = Message.Lane.values().length;
 
+    /** What fits into a packet on a path that loses the larger ones. */
+    private static final int SMALL_BYTES = 1100;
+    /** After so long without an acknowledgement, a node closes a connection and dials again. */
+    private static final long UNACKNOWLEDGED_MICROS = 3 * World.SECOND;
+
     /** A message on its way. */
     public record Envelope(int from, int to, Message message) {}
 
@@ -60,6 +65,8 @@ public final class SimulatedNetwork {
     private final boolean[][] cut = new boolean[MAX_NODES][MAX_NODES];
     private final long[] lastArrival = new long[MAX_NODES * MAX_NODES * LANES];
     private final boolean[] deadLanes = new boolean[MAX_NODES * MAX_NODES * LANES];
+    private final boolean[] losesLarge = new boolean[MAX_NODES];
+    private final long[] blockedUntil = new long[MAX_NODES * MAX_NODES * LANES];
     private final List<Hold> holds = new ArrayList<>();
     private double loss;
     private double duplication;
@@ -109,6 +116,22 @@ public final class SimulatedNetwork {
         return (from * MAX_NODES + to) * LANES + lane.ordinal();
     }
 
+    /** No large packet gets to the node or from it. What follows one on its connection is lost too. */
+    public void loseLargeMessages(SimulatedNode node, boolean loses) {
+        world.note(() -> "FAULT " + node + (loses ? " loses" : " no longer loses") + " large messages");
+        losesLarge[node.id()] = loses;
+    }
+
+    private boolean isBlocked(int from, int to, int link, int bytes) {
+        if (from == to || !(losesLarge[from] || losesLarge[to])) {
+            return false;
+        }
+        if (bytes > SMALL_BYTES && world.now() >= blockedUntil[link]) {
+            blockedUntil[link] = world.now() + UNACKNOWLEDGED_MICROS;
+        }
+        return world.now() < blockedUntil[link];
+    }
+
     /** The shares of messages that are lost, sent twice, and held up so that others overtake them. */
     void setWeather(double newLoss, double newDuplication, double newStraggling) {
         world.note(() ->
@@ -142,6 +165,7 @@ public final class SimulatedNetwork {
     public void heal() {
         Arrays.stream(cut).forEach(row -> Arrays.fill(row, false));
         Arrays.fill(deadLanes, false);
+        Arrays.fill(losesLarge, false);
         holds.clear();
         setWeather(0, 0, 0);
     }
@@ -164,6 +188,9 @@ public final class SimulatedNetwork {
         replicationMessages += message.lane() == Message.Lane.CONTROL ? 0 : 1;
         int link = link(from, to, message.laneIn(sender.broker.cluster().topology()));
         if (cut[from][to] || deadLanes[link] || (from != to && loss > 0 && world.chance(loss))) {
+            return;
+        }
+        if (isBlocked(from, to, link, bytes.length)) {
             return;
         }
         Runnable arrival = () -> arrive(sender, to, bytes);

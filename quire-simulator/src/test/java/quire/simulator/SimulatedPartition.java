@@ -99,6 +99,14 @@ public final class SimulatedPartition {
         }
     }
 
+    /** Runs the cluster until the move has just taken that step. */
+    public void moveAsFarAs(MoveWatch.Step step, int journal) {
+        boolean[] taken = {false};
+        cluster.moveWatch.listen(progress -> taken[0] |= progress.step() == step);
+        requestMove(journal);
+        cluster.runUntil(() -> taken[0], ofSeconds(1));
+    }
+
     /** Runs the cluster until it is served there. */
     public void moveTo(int journal) {
         routeTo(journal);

@@ -1,10 +1,10 @@
 package quire.broker.catchup;
 
-import quire.model.OffsetRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.replica.LocalJournal;
 import quire.model.Network;
+import quire.model.OffsetRange;
 import quire.model.Ticks;
 import quire.partition.JournalState;
 import quire.partition.StateDiff;
@@ -33,7 +33,12 @@ public final class CatchUp {
 
     /** @param firstRound later rounds aren't throttled: they carry what replication would have, and must outrun it */
     public CatchUp(
-            LocalJournal journal, Network network, CatchUpBudget budget, RangePuller puller, KeptCopies kept, boolean firstRound) {
+            LocalJournal journal,
+            Network network,
+            CatchUpBudget budget,
+            RangePuller puller,
+            KeptCopies kept,
+            boolean firstRound) {
         this.journal = journal;
         this.network = network;
         this.budget = budget;

@@ -315,6 +315,7 @@ public final class Engine implements Broker {
         catchUpBudget.tick(store.unflushedBytes());
         backlogReads.tick();
         history.tick();
+        history.piecesLostOnTheWay().forEach(journals::resignFromPartitionOf);
         trimRelay.tick();
         frontEndCalls.tick();
         quietWindow.tick();

@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.catchup.KeptCopies;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import quire.broker.EngineConfig;
@@ -8,6 +7,7 @@ import quire.broker.Host;
 import quire.broker.catchup.CatchUpBudget;
 import quire.broker.catchup.CopySource;
 import quire.broker.catchup.DamageTrimmer;
+import quire.broker.catchup.KeptCopies;
 import quire.broker.catchup.RangePuller;
 import quire.broker.catchup.ReplicaRepair;
 import quire.broker.journal.FollowerRole;

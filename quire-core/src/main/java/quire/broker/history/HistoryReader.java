@@ -20,6 +20,7 @@ import quire.model.SealedPiece;
 import quire.model.Topology;
 import quire.protocol.ControlMessage;
 import quire.protocol.HistoryMessage;
+import quire.protocol.HistoryMessage.BatchesSent;
 import quire.protocol.HistoryMessage.CancelQuery;
 import quire.protocol.HistoryMessage.EpochFound;
 import quire.protocol.HistoryMessage.FindEpoch;
@@ -119,6 +120,7 @@ public final class HistoryReader {
         switch (message) {
             case PieceQuery query -> server.onQuery(from, query);
             case CancelQuery(long id) -> server.cancel(from, id);
+            case BatchesSent(long id) -> client.onBatchesSent(from, id);
             case PieceAnswer answer -> client.onAnswer(from, answer);
         }
     }
@@ -133,5 +135,10 @@ public final class HistoryReader {
         readAhead.tick();
         client.tick();
         server.tick();
+    }
+
+    /** For the engine thread. Another node would probably be able to read these. */
+    public List<Long> piecesLostOnTheWay() {
+        return client.piecesLostOnTheWay();
     }
 }

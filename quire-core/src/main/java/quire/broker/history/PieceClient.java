@@ -33,6 +33,8 @@ final class PieceClient {
 
     /** The replica is running, but its disk is slow or busy, or a message was lost. */
     private static final int SLOW_TICKS = Ticks.PER_SECOND;
+    /** Twice what a connection's backlog may take. */
+    private static final int LOST_TICKS = 2 * Ticks.PER_SECOND;
 
     private static final class Call {
         final PieceQuery query;
@@ -40,6 +42,10 @@ final class PieceClient {
         final CompletableFuture<PieceAnswer> result = new CompletableFuture<>();
         final Set<Integer> asked = new TreeSet<>();
         final Set<Integer> refusers = new TreeSet<>();
+        /** Those that say that they have answered, and since when there have been two. */
+        final Set<Integer> senders = new TreeSet<>();
+
+        long sentTwiceTick = Long.MAX_VALUE;
 
         /** The last to be asked; nobody while the call waits for the window. */
         int node = JournalRow.NOBODY;
@@ -64,6 +70,7 @@ final class PieceClient {
     private final FairQueue<Call> waiting = new FairQueue<>();
     private final QueryWindow window = new QueryWindow();
     private long tick;
+    private long lastBatchesTick;
 
     PieceClient(ReplicaSelector selector, Network network, Supplier<Topology> topology, LongSupplier ids) {
         this.selector = selector;
@@ -124,6 +131,9 @@ final class PieceClient {
 
     void onAnswer(int from, PieceAnswer answer) {
         selector.onHeard(from);
+        if (answer instanceof PieceBatches && !selector.isSelf(from)) {
+            lastBatchesTick = tick;
+        }
         if (!(calls.get(answer.id()) instanceof Call call) || !call.asked.remove(from)) {
             return;
         }
@@ -137,6 +147,23 @@ final class PieceClient {
             call.result.complete(answer);
         }
         startWaiting();
+    }
+
+    void onBatchesSent(int from, long id) {
+        if (calls.get(id) instanceof Call call
+                && call.asked.contains(from)
+                && call.senders.add(from)
+                && call.senders.size() == 2) {
+            call.sentTwiceTick = tick;
+        }
+    }
+
+    /** The pieces whose batches two replicas have sent in vain while no others came either, which puts the fault in this node's links. */
+    List<Long> piecesLostOnTheWay() {
+        return calls.values().stream()
+                .filter(call -> Math.max(call.sentTwiceTick, lastBatchesTick) <= tick - LOST_TICKS)
+                .map(call -> call.query.piece().pieceId())
+                .toList();
     }
 
     private static boolean isOf(PieceQuery query, PieceBatches read) {

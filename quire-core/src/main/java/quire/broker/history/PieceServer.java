@@ -7,7 +7,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.model.Network;
+import quire.protocol.HistoryMessage.BatchesSent;
 import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRefusal;
 import quire.protocol.HistoryMessage.ReadPiece;
@@ -96,6 +98,9 @@ final class PieceServer {
             // A search passes silently over whatever was trimmed or dropped under it.
             boolean stillHeld = pieces.holding(query.piece(), query.offset()) == job.replica;
             network.send(job.asker, stillHeld ? answer : new PieceRefusal(query.id()));
+            if (stillHeld && answer instanceof PieceBatches) {
+                network.send(job.asker, new BatchesSent(query.id()));
+            }
         }
     }
 

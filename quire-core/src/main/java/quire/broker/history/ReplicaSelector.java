@@ -56,6 +56,10 @@ final class ReplicaSelector {
         return nodes;
     }
 
+    boolean isSelf(int node) {
+        return node == self;
+    }
+
     private static boolean isRunning(Topology topology, int node) {
         return topology.node(node) instanceof NodeInfo info && info.isRunning();
     }

@@ -1,10 +1,10 @@
 package quire.broker.journal;
 
-import quire.broker.catchup.KeptCopies;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.catchup.CatchUp;
 import quire.broker.catchup.CatchUpBudget;
+import quire.broker.catchup.KeptCopies;
 import quire.broker.catchup.RangePuller;
 import quire.broker.catchup.TrimPollTimer;
 import quire.broker.replica.LocalJournal;
@@ -30,7 +30,11 @@ public final class FollowerRole {
     private int ticksSinceRound = ROUND_GAP_TICKS;
 
     public FollowerRole(
-            LocalJournal journal, Surroundings surroundings, CatchUpBudget budget, Supplier<RangePuller> pullers, KeptCopies kept) {
+            LocalJournal journal,
+            Surroundings surroundings,
+            CatchUpBudget budget,
+            Supplier<RangePuller> pullers,
+            KeptCopies kept) {
         this.journal = journal;
         this.surroundings = surroundings;
         this.budget = budget;
@@ -68,7 +72,8 @@ public final class FollowerRole {
             case ReplicationMessage.Probe _ -> follower.describeLog();
             case ReplicationMessage.TooFarBehind(var _, var _, long start)
             when catchUp == null && !follower.hasReached(start) -> {
-                catchUp = new CatchUp(journal, surroundings, budget, pullers.get(), kept, ticksSinceRound >= ROUND_GAP_TICKS);
+                catchUp = new CatchUp(
+                        journal, surroundings, budget, pullers.get(), kept, ticksSinceRound >= ROUND_GAP_TICKS);
                 catchUp.proceed();
             }
             default -> {}

@@ -13,6 +13,7 @@ import quire.model.Entry;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.OffsetRange;
+import quire.protocol.ControlMessage;
 import quire.protocol.CopyMessage;
 import quire.protocol.MoveMessage;
 import quire.protocol.TrimMessage;
@@ -96,15 +97,21 @@ public final class HostedJournal {
             default -> {
                 boolean repaired = message instanceof CopyMessage.SomeBatches batches && repair.onBatches(batches);
                 if (!repaired && roles.following() instanceof FollowerRole following && following.receive(message)) {
-                    retention.schedule().onStateReplaced();
-                    moves.onStateReplaced();
+                    onStateReplaced();
                 }
             }
         }
     }
 
+    private void onStateReplaced() {
+        retention.schedule().onStateReplaced();
+        moves.onStateReplaced();
+    }
+
     public void receive(Member from, MoveMessage message) {
-        if (journal.replica().applyFailure() == null) {
+        if (message instanceof MoveMessage.CanContinue offer && moves.shouldYieldTo(offer)) {
+            roles.onYield(new ControlMessage.Yield(id(), offer.epoch(), from.node()));
+        } else if (journal.replica().applyFailure() == null) {
             moves.receive(from, message, roles.leaderLog());
         }
     }
@@ -141,6 +148,9 @@ public final class HostedJournal {
             return;
         }
         roles.tick();
+        if (roles.following() instanceof FollowerRole following && following.jumpIfCopied()) {
+            onStateReplaced();
+        }
         // Nothing expires without a controller's word, so there is no use in searching the disk for it.
         retention.tick(surroundings.hearsController() ? roles.leaderLog() : null);
         moves.tick(roles.leaderLog());

@@ -23,6 +23,7 @@ import quire.model.Floor;
 import quire.model.JournalRow;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.Route;
 import quire.model.Tenant;
 import quire.model.Topic;
@@ -147,6 +148,15 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         HostedJournal journal = hosted.remove(id);
         if (journal != null) {
             journal.roles().leaveRole();
+        }
+    }
+
+    /** Its small writes may go on committing, so nothing else need show that this node can't serve the partition. */
+    public void resignFromPartitionOf(long pieceId) {
+        if (catalog.routeOf(PieceIds.partitionOf(pieceId)) instanceof Route route
+                && hosted.get(route.journal()) instanceof HostedJournal journal
+                && journal.roles().leading() instanceof LeaderRole leading) {
+            leading.leader().resignAsUnfit();
         }
     }
 

@@ -38,6 +38,7 @@ public final class JournalMoves {
     private final PieceSealer sealer;
     private final HandoffSource source;
     private final PieceContinuer continuer;
+    private final OverdueHandoffs overdue;
     private final PieceRepairer repairer;
     private final LongConsumer onMoved;
     private int ledEpoch = -1;
@@ -56,6 +57,7 @@ public final class JournalMoves {
         this.sealer = new PieceSealer(journal.replica(), catalog, cluster::bookmark);
         this.source = new HandoffSource(journal, network, onMoved);
         this.continuer = new PieceContinuer(journal, catalog, cluster::bookmark, network);
+        this.overdue = new OverdueHandoffs(journal, continuer, network);
         this.repairer = new PieceRepairer(journal, cluster, salvage, sealer, source, continuer, toController);
         this.onMoved = onMoved;
         onStateReplaced();
@@ -118,9 +120,15 @@ public final class JournalMoves {
             case MoveMessage.WantHandoffs want -> source.onQuestion(from.node(), want);
             case MoveMessage.RequestMoves request when log != null && isReady(log) -> requests.onRequest(request, log);
             case MoveMessage.Handoffs answer when log != null && isReady(log) -> continuer.onHandoffs(answer, log);
+            case MoveMessage.Handoffs answer when log == null -> overdue.onHandoffsAsFollower(answer);
             case MoveMessage.AuditPieces request when log != null && isReady(log) -> repairer.onRequest(request, log);
             default -> {}
         }
+    }
+
+    /** Whether this leader should hand the journal to the follower that made the offer. */
+    public boolean shouldYieldTo(MoveMessage.CanContinue offer) {
+        return overdue.shouldYieldTo(offer);
     }
 
     /** Takes the steps that are due. It is called in each of a leader's turns, so costs next to nothing if none is. */
@@ -136,6 +144,7 @@ public final class JournalMoves {
         source.tick();
         sealer.forgetDeleted();
         continuer.forgetOutdated();
+        overdue.tick();
         if (log != null && isReady(log)) {
             continuer.askAgain();
         }

@@ -96,6 +96,11 @@ final class PieceContinuer {
         return !awaited.isEmpty() && awaited.containsKey(partitionId);
     }
 
+    /** Whether this leader has yet to get the route's handoff. */
+    boolean lacks(Route route) {
+        return isAwaited(route) && !appended.contains(route);
+    }
+
     /** All that earlier leaders appended has been applied by now, or is gone for good. */
     void beginLeadership() {
         appended.clear();

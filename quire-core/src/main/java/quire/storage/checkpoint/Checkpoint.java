@@ -1,6 +1,5 @@
 package quire.storage.checkpoint;
 
-import quire.storage.replica.Transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import quire.storage.log.DataFile;
 import quire.storage.log.StoreIdentity;
 import quire.storage.replica.JournalTail;
 import quire.storage.replica.ReplicaContents;
+import quire.storage.replica.Transfer;
 
 /**
  * A store as it was when its log ended at {@code logAddress}. On disk, all but the first in a file say only what
@@ -49,7 +49,6 @@ public record Checkpoint(
             return new TransferImage(in.int32(), in.struct(Transfer::read), in.int64());
         }
     }
-
 
     record FileImage(long address, int salt, long length) {
         static FileImage of(DataFile file) {
@@ -143,7 +142,17 @@ public record Checkpoint(
     /** As the first in a file. It must already name all the data files. */
     Checkpoint with(List<ReplicaImage> whole) {
         return new Checkpoint(
-                identity, sequence, diskId, logAddress, nextSortedAddress, health, files, List.of(), runs, whole, transfers);
+                identity,
+                sequence,
+                diskId,
+                logAddress,
+                nextSortedAddress,
+                health,
+                files,
+                List.of(),
+                runs,
+                whole,
+                transfers);
     }
 
     /** What later checkpoints build on comes first. A restart reads the rest of only the last. */
@@ -181,7 +190,7 @@ public record Checkpoint(
                 List.of(),
                 in.list(i -> new IndexRun(i.string(), i.int64())),
                 in.list(i -> ReplicaImage.readRest(i, states)),
- in.isAtEnd() ? List.of() : in.list(TransferImage::read));
+                in.isAtEnd() ? List.of() : in.list(TransferImage::read));
     }
 
     private static StoreIdentity readChanges(

@@ -1,6 +1,5 @@
 package quire.storage.checkpoint;
 
-import quire.storage.replica.Transfer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import quire.storage.log.RetiredFiles;
 import quire.storage.replica.JournalTail;
 import quire.storage.replica.ReplicaContents;
 import quire.storage.replica.StoredReplica;
+import quire.storage.replica.Transfer;
 
 /** Gathers what a checkpoint says, and writes it. The {@link Checkpointer} says when, and on which thread. */
 public final class CheckpointWriter {

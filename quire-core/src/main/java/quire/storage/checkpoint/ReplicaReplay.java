@@ -1,6 +1,5 @@
 package quire.storage.checkpoint;
 
-import quire.storage.replica.Transfer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +9,7 @@ import quire.partition.JournalState;
 import quire.storage.log.LogRecord;
 import quire.storage.replica.JournalTail;
 import quire.storage.replica.ReplicaContents;
+import quire.storage.replica.Transfer;
 
 /** One replica's part of a {@link LogReplay}. It does no I/O and shares nothing, so replicas are rebuilt side by side. */
 final class ReplicaReplay {

@@ -1,11 +1,11 @@
 package quire.storage.replica;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.Entry;

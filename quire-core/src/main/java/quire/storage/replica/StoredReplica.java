@@ -1,6 +1,5 @@
 package quire.storage.replica;
 
-import quire.partition.Partition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,6 +13,7 @@ import quire.model.Entry;
 import quire.model.OffsetRange;
 import quire.model.Payload;
 import quire.partition.JournalState;
+import quire.partition.Partition;
 import quire.partition.StateDiff;
 import quire.storage.BatchInfo;
 import quire.storage.Replica;
@@ -172,7 +172,10 @@ public final class StoredReplica implements Replica {
         if (unloggedGoal != null) {
             Transfer aimed = unloggedGoal.numbered(contents.openTransfer());
             unloggedGoal = null;
-            log.append(Kind.TRANSFER, contents.key(), startBody().struct(aimed, Transfer::write).toArray());
+            log.append(
+                    Kind.TRANSFER,
+                    contents.key(),
+                    startBody().struct(aimed, Transfer::write).toArray());
             contents.aim(aimed);
         }
         return contents.openTransfer();

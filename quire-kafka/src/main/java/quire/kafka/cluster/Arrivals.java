@@ -1,9 +1,9 @@
 package quire.kafka.cluster;
 
 import java.util.ArrayDeque;
-import java.util.Map;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,6 +1,5 @@
 package quire.kafka.produce;
 
-import quire.model.Route;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,6 +20,7 @@ import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Exchange;
 import quire.model.Batches;
+import quire.model.Route;
 import quire.model.Topic;
 
 /**
@@ -54,7 +54,12 @@ final class ProduceCall {
     private boolean holdingOthers;
 
     /** Copies the batches out of the request, whose buffer is about to be reused. */
-    ProduceCall(Exchange exchange, ProduceRequestData request, Directory directory, Resends<PartitionRef> resends, RetryGate gate) {
+    ProduceCall(
+            Exchange exchange,
+            ProduceRequestData request,
+            Directory directory,
+            Resends<PartitionRef> resends,
+            RetryGate gate) {
         this.exchange = exchange;
         this.directory = directory;
         this.resends = resends;

@@ -339,4 +339,29 @@ class HistoryReadTest extends RemotePieceStory {
     private static long endOf(List<CommittedBatch> batches) {
         return batches.getLast().endOffset();
     }
+
+    @Test
+    void aLeaderThatLosesLargePacketsGivesWayToOneThatCanReadThePiece() {
+        List<String> written = leaveBehind(10);
+        SimulatedNode leader = orders.leader();
+        cluster.network().loseLargeMessages(leader, true);
+
+        var lost = read(0, 1 << 20);
+        cluster.runUntil(() -> orders.leader() != leader, ofSeconds(4));
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+        awaitFailure(lost);
+    }
+
+    @Test
+    void itStaysIfAReplicaLosesThemInstead() {
+        List<String> written = leaveBehind(10);
+        int epoch = orders.row().epoch();
+        cluster.network().loseLargeMessages(chosenReplica(), true);
+
+        assertThat(orders.consumeAll()).isEqualTo(written);
+        cluster.runFor(ofSeconds(5));
+
+        assertThat(orders.row().epoch()).isEqualTo(epoch);
+    }
 }

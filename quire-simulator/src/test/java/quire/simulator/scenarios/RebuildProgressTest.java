@@ -1,11 +1,11 @@
 package quire.simulator.scenarios;
 
-import java.util.List;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus;
 import quire.broker.Outcome;

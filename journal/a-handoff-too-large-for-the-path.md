@@ -1,0 +1,23 @@
+# A handoff too large for the path
+
+**How it showed.** While one node's links lost every packet over 1,200 bytes, ten partitions took no writes until the fault ended. They were
+moving, most of them into a journal that this node led. Three more tries didn't repeat it.
+
+**Cause.** A handoff lists a partition's pieces and producers, so it may need a large packet, and then it never reached the new leader. Pings, routes and the
+question itself are small. A leader that can't commit resigns, but this one's journal was otherwise idle and owed nothing. It takes a move, into an idle journal, with a large handoff. The simulator's
+faults took no notice of size, and a dead connection was never the one fault that lasts.
+
+**Fix.** A follower that has seen a route wait for a second or two asks for the handoff itself. If it gets it, it tells its leader, which hands over
+to it if it still lacks the handoff a second later (`OverdueHandoffs`). Handing over after a timeout would be simpler, but would
+move the leaders of healthy journals whenever a source is down.
+
+**Tests.** `LastingFaultDuringAMoveTest` strikes each of four nodes at each of five steps. The new leader stalled in two of those, until the fault ended.
+Losing large packets is now also a fault of the random schedules, and so is a stuck thread.
+
+**What the schedules then found.** Such a leader couldn't read a partition's earlier pieces either, while its small writes went on committing. Consumers of old messages
+waited, and so did a producer whose retry had to be looked up there. Now a replica says that it has sent batches, in a small message on another connection. If two have said
+so, and no batches at all arrive for 2 s, the leader resigns from that partition's journal as unfit (`PieceClient`). `HistoryReadTest.aLeaderThatLosesLargePackets…` shows it.
+
+The first test also fills disks at each step: one, or all of either journal's. That found nothing.
+
+**Cost.** Two new kinds of message, one of which goes with each read of an old piece. While a move is overdue, each follower asks for one handoff a second from each source's replicas.
