@@ -199,6 +199,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [scrubbing-across-restarts](scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
 - [a-clock-jump-during-a-restore](a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start
 - [usage-across-restarts](usage-across-restarts.md): usage for billing was lost at every restart
+- [usage-on-a-lost-disk](usage-on-a-lost-disk.md): a lost disk or a retired node took its share of the usage for billing
 - [commands-that-failed-quietly](commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else
 - [a-dry-run-over-its-quota](a-dry-run-over-its-quota.md): a validate-only create said yes where the real one was refused
 - [sizes-of-a-moving-partition](sizes-of-a-moving-partition.md): listings of sizes left out a partition whose move was slow

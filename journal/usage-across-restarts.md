@@ -11,8 +11,7 @@ overwritten in turn, so one is always whole and a full disk needs no new room. E
 
 **Cost.** Two flushes of about 50 bytes for each tenant, every five seconds while there is traffic and at each poll.
 
-**Still open.** A crash loses up to five seconds that were never reported; closing that takes a flush for every fetch. A lost disk or a retired node loses that node's share
-(`UsageTest.itOutlastsALostDisk`). Committing the totals to a journal would close that, and has not been tried.
+**Still open.** A crash loses up to five seconds that were never reported; closing that takes a flush for every fetch. [A lost disk](usage-on-a-lost-disk.md) loses no more than that.
 
 **Found in review.** A read error at the start was taken for no totals, and the next save overwrote both files. The node now saves nothing until it has read them, tries again at each save, and
 adds them to what it has counted meanwhile. Until then `sinceMillis` is 0, and `quire tenant usage` fails (`UsageKeeperTest`).

@@ -1,5 +1,6 @@
 package quire.cli;
 
+import quire.http.NodeReport;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -57,8 +58,18 @@ final class DecommissionCommand implements Runnable {
         long moving = cluster.journals().stream()
                 .filter(journal -> journal.leaving() != null && journal.leaving() == id)
                 .count();
-        return held == 0
-                ? List.of()
-                : List.of("%d of %d replicas moved, %d on the way".formatted(heldAtFirst - held, heldAtFirst, moving));
+        if (held > 0) {
+            return List.of("%d of %d replicas moved, %d on the way".formatted(heldAtFirst - held, heldAtFirst, moving));
+        }
+        return cluster.node(id).filter(DecommissionCommand::mayHoldUsage).isPresent()
+                ? List.of("the tenants' usage that it holds isn't on two other nodes yet")
+                : List.of();
+    }
+
+    /** One that is down can hand nothing over, and its keepers have what there is. */
+    private static boolean mayHoldUsage(ClusterReport.Node node) {
+        return node.report() instanceof NodeReport report
+                ? report.holdsUsage()
+                : node.state() == ClusterReport.NodeState.SILENT;
     }
 }

@@ -1,5 +1,9 @@
 package quire.cli;
 
+import quire.http.TenantReport.Share;
+import quire.kafka.quota.Totals;
+import java.util.HashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +40,9 @@ final class TenantUsageCommand implements Callable<Integer> {
     @Mixin
     Output output;
 
+    /** Each is counted once, however many nodes have a copy. */
+    private record Counter(int node, long sinceMillis, String tenant) {}
+
     private final SortedMap<String, Usage> totals = new TreeMap<>();
     private final List<String> gaps = new ArrayList<>();
 
@@ -63,23 +70,38 @@ final class TenantUsageCommand implements Callable<Integer> {
         return gaps.isEmpty() ? 0 : CommandFailure.FAILED;
     }
 
+    private void add(Usage usage) {
+        totals.merge(usage.tenant(), usage, Usage::plus);
+    }
+
+    private static void note(Share share, Map<Counter, Totals> latest) {
+        for (Totals each : share.tenants()) {
+            latest.merge(new Counter(share.node(), share.sinceMillis(), each.tenant()), each, Totals::max);
+        }
+    }
+
     /** Returns whether every partition was sized once. */
     private boolean addUp(ClusterReport cluster) {
         totals.clear();
         gaps.clear();
         Set<String> placements = new HashSet<>();
+        Map<Counter, Totals> latest = new HashMap<>();
         for (ClusterReport.Node node : cluster.nodes()) {
             try {
                 NodeUsage share = new TenantClient(api.of(Bootstrap.parse(node.address()))).usage(tenant);
-                share.tenants().forEach(usage -> totals.merge(usage.tenant(), usage, Usage::plus));
+                share.tenants().forEach(usage -> add(usage.withoutTraffic()));
+                List<Totals> own = share.tenants().stream().map(Usage::traffic).toList();
+                note(new Share(share.node(), share.sinceMillis(), own), latest);
+                share.kept().forEach(copy -> note(copy, latest));
                 placements.add(share.placement());
                 if (share.sinceMillis() == 0) {
-                    gaps.add("Node " + node.id() + " can't read the totals of its earlier runs, so they are missing.");
+                    gaps.add("Node " + node.id() + " can't read the totals of its earlier runs, so some may be missing.");
                 }
             } catch (IOException _) {
-                gaps.add("Node " + node.id() + " doesn't answer, so its share is missing.");
+                gaps.add("Node " + node.id() + " doesn't answer, so its share is missing, but for what others have copied.");
             }
         }
+        latest.values().forEach(each -> add(Usage.of(each)));
         boolean sized = placements.size() <= 1
                 && !placements.contains("")
                 && totals.values().stream().allMatch(usage -> usage.unsizedPartitions() == 0)

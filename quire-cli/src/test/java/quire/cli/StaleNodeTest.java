@@ -1,5 +1,7 @@
 package quire.cli;
 
+import org.jspecify.annotations.Nullable;
+import quire.http.NodeReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -73,6 +75,17 @@ class StaleNodeTest {
     }
 
     @Test
+    @SuppressWarnings("NullAway") // The command reads nothing else of the report.
+    void butNotWhileItMayHoldTheOnlyCopyOfSomeUsage() {
+        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true);
+        afterOrder = report(true, drained(NodeState.READY, holding));
+        assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
+
+        afterOrder = report(true, drained(NodeState.SILENT, null));
+        assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @Test
     void aNodeIsNotBackInServiceOnAStaleWord() {
         afterOrder = report(false, seven(Duty.NORMAL, 0));
 
@@ -136,6 +149,10 @@ class StaleNodeTest {
 
     private static ClusterReport.Node seven(Duty duty, int holds) {
         return new ClusterReport.Node(7, "127.0.0.1:1", "", NodeState.READY, duty, false, 0, holds, holds, null);
+    }
+
+    private static ClusterReport.Node drained(NodeState state, @Nullable NodeReport own) {
+        return new ClusterReport.Node(7, "127.0.0.1:1", "", state, Duty.DECOMMISSION, false, 0, 0, 0, own);
     }
 
     private static ClusterReport report(boolean current, ClusterReport.Node... nodes) {

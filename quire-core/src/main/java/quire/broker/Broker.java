@@ -97,6 +97,14 @@ public interface Broker {
     /** Sets what answers {@link #askFrontEnd} here. It is called on the engine thread, and declines by failing its result. */
     default void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {}
 
+    /** Like {@link #askFrontEnd}, for tenants' totals. True once the node has saved them. */
+    default CompletableFuture<Boolean> copyUsage(int node, byte[] totals) {
+        return CompletableFuture.completedFuture(false);
+    }
+
+    /** Like {@link #answerWith}, for {@link #copyUsage}. */
+    default void keepUsageWith(Function<byte[], CompletableFuture<byte[]>> keeper) {}
+
     /** The listener hears only of what happens from now on. */
     void listen(Listener listener);
 

@@ -19,6 +19,7 @@ import quire.storage.StoreStats;
  * @param notReady empty if the node is ready
  * @param warnings about its certificates and operators
  * @param quorum null unless the node is a controller
+ * @param holdsUsage whether its disk may be needed for the tenants' totals. Only decommissioning ends that.
  */
 public record NodeReport(
         int id,
@@ -28,7 +29,8 @@ public record NodeReport(
         BrokerStatus engine,
         @Nullable QuorumStatus quorum,
         StoreStats storage,
-        long metadataVersion) {
+        long metadataVersion,
+        boolean holdsUsage) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     NodeReport(
@@ -39,7 +41,7 @@ public record NodeReport(
             BrokerStatus engine,
             @Nullable QuorumStatus quorum,
             StoreStats storage) {
-        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0);
+        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false);
     }
 
     /** Fails with an {@link ApiException} if the engine thread is stuck. */
@@ -77,7 +79,7 @@ public record NodeReport(
                 engine,
                 quorum,
                 node.storage(),
-                node.broker().cluster().version());
+                node.broker().cluster().version(), !node.hasHandedOverUsage());
     }
 
     boolean mayVote() {

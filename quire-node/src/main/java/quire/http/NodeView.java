@@ -53,7 +53,16 @@ public interface NodeView {
     /** Returns whether the accounts' totals so far would outlast a crash. It may wait seconds, so not for the port's thread. */
     boolean saveUsage();
 
-    /** When those totals began from zero. */
+    /** Like {@link #saveUsage}, but whether they would outlast the loss of this node's disk. */
+    boolean copyUsage();
+
+    /** What it keeps of any node's totals, for one tenant or for all. It may wait too. */
+    List<TenantReport.Share> usageShares(@Nullable String tenant);
+
+    /** Whether it is being decommissioned, and other nodes have all the totals that it counted or kept. */
+    boolean hasHandedOverUsage();
+
+    /** When its own totals began from zero. */
     long usageSinceMillis();
 
     KafkaStats clients();

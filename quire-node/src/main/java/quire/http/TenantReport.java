@@ -1,5 +1,6 @@
 package quire.http;
 
+import quire.kafka.quota.Totals;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,8 +34,25 @@ public record TenantReport(
      * @param saved whether they are on the disk, so that a crash can't lower them
      * @param placement a digest of who led the partitions while they were sized. Nodes that give the same one have counted each
      *     partition once between them. It is empty if that changed meanwhile.
+     * @param copied whether another node has saved them too, so that the loss of this one's disk can't lower them
+     * @param kept copies of other nodes' totals, and of those of its own earlier disks
      */
-    public record NodeUsage(int node, long sinceMillis, boolean saved, List<Usage> tenants, String placement) {}
+    public record NodeUsage(
+            int node,
+            long sinceMillis,
+            boolean saved,
+            List<Usage> tenants,
+            String placement,
+            boolean copied,
+            List<Share> kept) {
+        /** Of a node that has no copies. */
+        public NodeUsage(int node, long sinceMillis, boolean saved, List<Usage> tenants, String placement) {
+            this(node, sinceMillis, saved, tenants, placement, false, List.of());
+        }
+    }
+
+    /** What one node has counted since one {@code sinceMillis}. Of several copies, the largest totals are the latest. */
+    public record Share(int node, long sinceMillis, List<Totals> tenants) {}
 
     static TenantReport of(String name, Catalog catalog) {
         Tenant row = catalog.tenants().named(name);

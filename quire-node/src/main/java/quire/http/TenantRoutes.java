@@ -51,8 +51,12 @@ record TenantRoutes(NodeView node, Orders orders) {
         // So that no total falls below what was once reported. A full disk is just when an operator asks, so it is no
         // refusal.
         boolean saved = node.saveUsage();
+        boolean copied = node.copyUsage();
+        List<TenantReport.Share> kept = node.usageShares(request.has("tenant") ? request.text("tenant") : null).stream()
+                .filter(share -> share.node() != node.broker().nodeId() || share.sinceMillis() != sinceMillis)
+                .toList();
         return Response.json(new TenantReport.NodeUsage(
-                node.broker().nodeId(), sinceMillis, saved, usage, stoodStill ? placement : ""));
+                node.broker().nodeId(), sinceMillis, saved, usage, stoodStill ? placement : "", copied, kept));
     }
 
     private String placement(Request request) {

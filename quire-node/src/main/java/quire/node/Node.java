@@ -1,5 +1,6 @@
 package quire.node;
 
+import quire.http.TenantReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class Node implements NodeView {
     private final KafkaServer kafka;
     private final StallWatch stallWatch = new StallWatch(this::progress);
     private final UsageKeeper usage;
+    private final UsageCopies usageCopies;
     private final HttpServer http;
 
     private Node(NodeConfig config) throws IOException {
@@ -73,8 +75,10 @@ public final class Node implements NodeView {
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
         this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
+        this.usageCopies = new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis);
         this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
         usage.start();
+        usageCopies.start();
         host.start(voter);
         stallWatch.start(() -> voter().ifPresent(own -> own.giveWayIfStuck(stallWatch.secondsStuck(own.progress()))));
     }
@@ -143,6 +147,7 @@ public final class Node implements NodeView {
         kafka.close();
         groups.close();
         http.close();
+        usageCopies.close();
         usage.close();
         if (voter != null) {
             voter.quorum().close();
@@ -231,6 +236,21 @@ public final class Node implements NodeView {
     @Override
     public boolean saveUsage() {
         return usage.save();
+    }
+
+    @Override
+    public boolean copyUsage() {
+        return usageCopies.copy();
+    }
+
+    @Override
+    public List<TenantReport.Share> usageShares(@Nullable String tenant) {
+        return usageCopies.held(tenant);
+    }
+
+    @Override
+    public boolean hasHandedOverUsage() {
+        return usageCopies.hasHandedOver();
     }
 
     @Override

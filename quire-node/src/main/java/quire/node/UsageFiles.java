@@ -39,7 +39,11 @@ final class UsageFiles {
     private int wholeFile;
 
     UsageFiles(Path data) {
-        files = NAMES.stream().map(data::resolve).toList();
+        this(data, "usage");
+    }
+
+    UsageFiles(Path data, String name) {
+        files = List.of(data.resolve(name + ".0"), data.resolve(name + ".1"));
     }
 
     /** @throws IOException if neither is whole but one couldn't be read, which may pass. Nothing may be written then. */
@@ -108,13 +112,7 @@ final class UsageFiles {
                 .int64(saved.generation())
                 .int64(saved.clusterId())
                 .int64(saved.sinceMillis())
-                .structs(
-                        saved.totals(),
-                        (each, out) -> out.string(each.tenant())
-                                .int64(each.tenantId())
-                                .int64(each.bytesIn())
-                                .int64(each.bytesOut())
-                                .int64(each.requests()))
+                .structs(saved.totals(), Totals::write)
                 .toArray();
     }
 
@@ -123,7 +121,7 @@ final class UsageFiles {
                 in.int64(),
                 in.int64(),
                 in.int64(),
-                in.structs(row -> new Totals(row.string(), row.int64(), row.int64(), row.int64(), row.int64())));
+                in.structs(Totals::read));
     }
 
     private static int checksum(byte[] bytes) {

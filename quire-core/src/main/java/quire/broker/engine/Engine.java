@@ -447,12 +447,23 @@ public final class Engine implements Broker {
 
     @Override
     public CompletableFuture<Optional<byte[]>> askFrontEnd(int node, byte[] question) {
-        return onEngine(answer -> frontEndCalls.ask(node, question, answer));
+        return onEngine(answer -> frontEndCalls.ask(node, question, false, answer));
     }
 
     @Override
     public void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {
         frontEndCalls.answerWith(frontEnd);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> copyUsage(int node, byte[] totals) {
+        return this.<Optional<byte[]>>onEngine(answer -> frontEndCalls.ask(node, totals, true, answer))
+                .thenApply(Optional::isPresent);
+    }
+
+    @Override
+    public void keepUsageWith(Function<byte[], CompletableFuture<byte[]>> keeper) {
+        frontEndCalls.keepUsageWith(keeper);
     }
 
     private <T> CompletableFuture<T> onEngine(Consumer<CompletableFuture<T>> start) {

@@ -24,6 +24,7 @@ public final class FrontEndCalls {
     private final Executor engine;
     private final Map<Long, Call> open = new LinkedHashMap<>();
     private volatile @Nullable Function<byte[], CompletableFuture<byte[]>> answerer;
+    private volatile @Nullable Function<byte[], CompletableFuture<byte[]>> usageKeeper;
     private long tick;
 
     public FrontEndCalls(NodeMessenger messenger, LongSupplier metadataVersion, Executor engine) {
@@ -37,10 +38,15 @@ public final class FrontEndCalls {
         answerer = frontEnd;
     }
 
-    public void ask(int node, byte[] question, CompletableFuture<Optional<byte[]>> answer) {
+    /** Any thread may call it. */
+    public void keepUsageWith(Function<byte[], CompletableFuture<byte[]>> keeper) {
+        usageKeeper = keeper;
+    }
+
+    public void ask(int node, byte[] question, boolean isUsage, CompletableFuture<Optional<byte[]>> answer) {
         long id = messenger.nextRequestId();
         open.put(id, new Call(tick + PATIENCE_TICKS, answer));
-        messenger.send(node, new Question(id, metadataVersion.getAsLong(), question));
+        messenger.send(node, new Question(id, metadataVersion.getAsLong(), question, isUsage));
     }
 
     public void receive(int from, FrontEndMessage message) {
@@ -55,7 +61,7 @@ public final class FrontEndCalls {
     }
 
     private void answer(int asker, Question question) {
-        var frontEnd = answerer;
+        var frontEnd = question.isUsage() ? usageKeeper : answerer;
         Answer declined = new Answer(question.id(), true, new byte[0]);
         if (frontEnd == null || metadataVersion.getAsLong() < question.version()) {
             messenger.send(asker, declined);

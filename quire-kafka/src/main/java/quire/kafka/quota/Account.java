@@ -27,6 +27,10 @@ final class Account {
 
     private final long[] limits = new long[QUOTAS.length];
     private final long[] totals = new long[RATES];
+
+    /** The part of each total that earlier runs counted. */
+    private final long[] inherited = new long[RATES];
+
     private final TokenBucket[] buckets = new TokenBucket[RATES];
     private long limitsVersion = -1;
     private int connections;
@@ -42,9 +46,7 @@ final class Account {
         this.tenant = earlier.tenant();
         this.tenantId = earlier.tenantId();
         this.tenants = tenants;
-        totals[Quota.BYTES_IN.ordinal()] = earlier.bytesIn();
-        totals[Quota.BYTES_OUT.ordinal()] = earlier.bytesOut();
-        totals[Quota.REQUESTS.ordinal()] = earlier.requests();
+        restore(earlier);
 
         long now = System.nanoTime();
         Arrays.setAll(buckets, _ -> new TokenBucket(now));
@@ -54,6 +56,30 @@ final class Account {
     boolean isSuperseded() {
         Tenant current = tenants.named(tenant);
         return current != null && !current.id().owns(tenantId);
+    }
+
+    synchronized void restore(Totals earlier) {
+        inherit(Quota.BYTES_IN, earlier.bytesIn());
+        inherit(Quota.BYTES_OUT, earlier.bytesOut());
+        inherit(Quota.REQUESTS, earlier.requests());
+    }
+
+    /** See {@link Accounts#catchUp}. */
+    synchronized void catchUp(Totals kept) {
+        catchUp(Quota.BYTES_IN, kept.bytesIn());
+        catchUp(Quota.BYTES_OUT, kept.bytesOut());
+        catchUp(Quota.REQUESTS, kept.requests());
+    }
+
+    private void catchUp(Quota rate, long kept) {
+        if (kept > totals[rate.ordinal()]) {
+            inherit(rate, kept - inherited[rate.ordinal()]);
+        }
+    }
+
+    private void inherit(Quota rate, long more) {
+        inherited[rate.ordinal()] += more;
+        totals[rate.ordinal()] += more;
     }
 
     synchronized void spend(Quota rate, long amount) {

@@ -40,15 +40,39 @@ public final class Accounts {
         for (Totals totals : saved) {
             if (byTenant.putIfAbsent(totals.tenant(), new Account(totals, tenants)) instanceof Account open
                     && tenants.idOf(totals.tenant()).owns(totals.tenantId())) {
-                open.count(Quota.BYTES_IN, totals.bytesIn());
-                open.count(Quota.BYTES_OUT, totals.bytesOut());
-                open.count(Quota.REQUESTS, totals.requests());
+                open.restore(totals);
             }
         }
     }
 
     public List<Totals> totals() {
         return byTenant.values().stream().map(Account::totals).toList();
+    }
+
+    /** Whether their tenant has been deleted, and another has been given the name. */
+    public boolean isSuperseded(Totals totals) {
+        return tenants.named(totals.tenant()) != null && !isOfPresentTenant(totals);
+    }
+
+    public boolean isOfPresentTenant(Totals totals) {
+        return tenants.idOf(totals.tenant()).owns(totals.tenantId());
+    }
+
+    /** For totals under one name. */
+    public boolean areOfOneTenant(Totals one, Totals other) {
+        return one.tenantId() == other.tenantId() || (isOfPresentTenant(one) && isOfPresentTenant(other));
+    }
+
+    /**
+     * Takes in what other nodes have kept of this one's totals. More than this run has ever shown can only be from an
+     * earlier one, whose last counts the disk had lost, so this run's counts go on top of it.
+     */
+    public void catchUp(List<Totals> kept) {
+        for (Totals totals : kept) {
+            if (isOfPresentTenant(totals) && !isGone(totals.tenant())) {
+                of(totals.tenant()).catchUp(totals);
+            }
+        }
     }
 
     boolean areKept() {
@@ -87,7 +111,7 @@ public final class Accounts {
         return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants));
     }
 
-    private boolean isGone(String tenant) {
+    public boolean isGone(String tenant) {
         // A starting node knows of no tenant yet.
         return broker.cluster().version() > 0
                 && tenants.named(tenant) == null

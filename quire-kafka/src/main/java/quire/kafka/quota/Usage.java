@@ -1,5 +1,7 @@
 package quire.kafka.quota;
 
+import quire.model.TenantId;
+
 /**
  * One tenant's use of one node. Bytes in and out, and requests, count across the node's restarts.
  *
@@ -14,6 +16,18 @@ public record Usage(
         long connections,
         long storedBytes,
         long unsizedPartitions) {
+    public static Usage of(Totals traffic) {
+        return new Usage(traffic.tenant(), traffic.bytesIn(), traffic.bytesOut(), traffic.requests(), 0, 0, 0);
+    }
+
+    public Totals traffic() {
+        return new Totals(tenant, TenantId.NONE, bytesIn, bytesOut, requests);
+    }
+
+    public Usage withoutTraffic() {
+        return new Usage(tenant, 0, 0, 0, connections, storedBytes, unsizedPartitions);
+    }
+
     public Usage plus(Usage other) {
         return new Usage(
                 tenant,

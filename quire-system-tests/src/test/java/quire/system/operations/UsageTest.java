@@ -43,7 +43,6 @@ class UsageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each node keeps the only copy of its totals", withExceptions = AssertionError.class)
     void itOutlastsALostDisk() throws IOException {
         write(100_000);
         long billed = billedBytes();

@@ -1,0 +1,277 @@
+package quire.node;
+
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
+import java.util.function.LongSupplier;
+import java.io.UncheckedIOException;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quire.broker.Broker;
+import quire.http.TenantReport;
+import quire.kafka.quota.Accounts;
+import quire.kafka.quota.Totals;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
+import quire.model.JournalRow;
+import quire.model.Member;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+import quire.node.UsageShare.Id;
+import quire.node.UsageShare.Row;
+
+/**
+ * Keeps each node's share of the tenants' totals on three nodes, its keepers. Whoever has a share sends the keepers the rows
+ * that they haven't confirmed, so the share of a node that is gone is looked after like any other, and an idle cluster sends
+ * nothing. It works on a thread of its own, which never waits for another node.
+ */
+final class UsageCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(UsageCopies.class);
+    private static final int ROUND_SECONDS = 5;
+    private static final int PATIENCE_SECONDS = 2;
+    private static final int ROWS_AT_ONCE = 5000;
+    private static final int MOST_WAITING = 32;
+
+    /** Copies are never deleted, so only a few nodes may stand in, or restarts would bring every share to every node. */
+    private static final int STAND_INS = 2;
+
+    /** What one run of a keeper has confirmed of one share. Its next run may have another disk. */
+    private static final class Feed {
+        final Member keeper;
+        long confirmedChange;
+        CompletableFuture<Void> sending = completedFuture(null);
+
+        Feed(Member keeper) {
+            this.keeper = keeper;
+        }
+    }
+
+    private final Path data;
+    private final Broker broker;
+    private final Accounts accounts;
+    private final LongSupplier sinceMillis;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().name("usage-copies").daemon().factory(), new DiscardPolicy());
+    private final AtomicInteger waiting = new AtomicInteger();
+    private final Map<Id, UsageShare> shares = new HashMap<>();
+    private final Map<Id, Map<Integer, Feed>> feeds = new HashMap<>();
+    private boolean isListed;
+    private long seconds;
+    private volatile boolean hasHandedOver;
+
+    /** @param sinceMillis of this node's own totals, or 0 while they can't be read */
+    UsageCopies(Path data, Broker broker, Accounts accounts, LongSupplier sinceMillis) {
+        this.data = data;
+        this.broker = broker;
+        this.accounts = accounts;
+        this.sinceMillis = sinceMillis;
+    }
+
+    void start() {
+        broker.keepUsageWith(this::receive);
+        var _ = thread.scheduleWithFixedDelay(this::roundIfDue, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /** Blocks, but not for long. Returns whether another node has saved all that was counted before the call. */
+    boolean copy() {
+        return beginRound()
+                .completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    CompletableFuture<Boolean> beginRound() {
+        return CompletableFuture.supplyAsync(this::round, thread).thenCompose(copied -> copied);
+    }
+
+    /** Whether it is being decommissioned, and two nodes that stay had all that it holds at the last round. */
+    boolean hasHandedOver() {
+        return hasHandedOver;
+    }
+
+    /** Blocks, and fails if the disk keeps it waiting. The tenant is null for all. */
+    List<TenantReport.Share> held(@Nullable String tenant) {
+        return CompletableFuture.supplyAsync(
+                        () -> readAll()
+                                ? shares.values().stream()
+                                        .map(share -> report(share, tenant))
+                                        .toList()
+                                : List.<TenantReport.Share>of(),
+                        thread)
+                .orTimeout(5L * PATIENCE_SECONDS, TimeUnit.SECONDS)
+                .join();
+    }
+
+    void close() {
+        copy();
+        thread.shutdown();
+    }
+
+    private TenantReport.Share report(UsageShare share, @Nullable String tenant) {
+        Stream<Totals> rows = tenant == null ? share.all().stream() : Stream.ofNullable(share.get(tenant));
+        return new TenantReport.Share(
+                share.id.node(),
+                share.id.sinceMillis(),
+                rows.filter(totals -> !accounts.isSuperseded(totals)).toList());
+    }
+
+    /** Returns false until the node knows its cluster, and the tenants whose rows it would judge. */
+    private boolean readAll() {
+        if (!isListed && broker.servingState().admitsClients()) {
+            try (Stream<Path> files = Files.list(data)) {
+                files.forEach(file -> Id.ofFile(file.getFileName().toString()).ifPresent(this::share));
+                isListed = true;
+            } catch (IOException | UncheckedIOException e) {
+                LOG.warn("Could not look for copies of the tenants' usage: {}", e.toString());
+            }
+        }
+        shares.values().forEach(UsageShare::read);
+        return isListed;
+    }
+
+    private UsageShare share(Id id) {
+        return shares.computeIfAbsent(
+                id, _ -> new UsageShare(id, data, accounts, broker.cluster().clusterId()));
+    }
+
+    private CompletableFuture<byte[]> receive(byte[] message) {
+        if (waiting.get() >= MOST_WAITING) {
+            return CompletableFuture.failedFuture(new IOException("busy"));
+        }
+        waiting.incrementAndGet();
+        return CompletableFuture.supplyAsync(() -> keep(new ByteReader(message)), thread);
+    }
+
+    private byte[] keep(ByteReader in) {
+        waiting.decrementAndGet();
+        var id = new Id(in.int32(), in.int64());
+        if (!readAll() || !share(id).keep(in.structs(Totals::read))) {
+            throw new IllegalStateException("not saved");
+        }
+        if (id.node() == broker.nodeId() && id.sinceMillis() == sinceMillis.getAsLong()) {
+            accounts.catchUp(share(id).all());
+        }
+        return new byte[0];
+    }
+
+    private void roundIfDue() {
+        if (++seconds % ROUND_SECONDS == 0 || isLeaving() != hasHandedOver) {
+            var _ = round();
+        }
+    }
+
+    private boolean isLeaving() {
+        return broker.cluster().topology().node(broker.nodeId()) instanceof NodeInfo self
+                && self.duty() == NodeInfo.Duty.DECOMMISSION;
+    }
+
+    /** Gives whether another node has this one's own share. */
+    private CompletableFuture<Boolean> round() {
+        if (!readAll()) {
+            return completedFuture(false);
+        }
+        var ownId = new Id(broker.nodeId(), sinceMillis.getAsLong());
+        if (ownId.sinceMillis() != 0) {
+            UsageShare ownShare = share(ownId);
+            accounts.catchUp(ownShare.all());
+            ownShare.prune();
+            accounts.totals().forEach(ownShare::raise);
+        }
+        boolean isLeaving = isLeaving();
+        Topology topology = broker.cluster().topology();
+        CompletableFuture<Boolean> copied = completedFuture(false);
+        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && ownId.sinceMillis() != 0);
+        for (UsageShare share : shares.values()) {
+            CompletableFuture<Integer> copies = spread(share, topology);
+            handedOver = handedOver.thenCombine(copies, (others, count) -> others && count >= JournalRow.MIN_COPIES);
+            if (share.id.equals(ownId)) {
+                copied = copies.thenApply(count -> count > 0);
+            }
+        }
+        return handedOver.thenCombine(copied, (all, own) -> {
+            hasHandedOver = all;
+            return own;
+        });
+    }
+
+    /** Gives the number of other nodes that have confirmed the share as it is now. */
+    private CompletableFuture<Integer> spread(UsageShare share, Topology topology) {
+        Map<Integer, Feed> ofShare = feeds.computeIfAbsent(share.id, _ -> new HashMap<>());
+        long wanted = share.lastChange();
+        CompletableFuture<Integer> copies = completedFuture(0);
+        for (NodeInfo keeper : keepersOf(share.id.node(), topology)) {
+            if (keeper.id() != broker.nodeId() && share.read()) {
+                Feed feed = ofShare.merge(
+                        keeper.id(), new Feed(keeper.member()), (old, now) -> old.keeper.equals(now.keeper) ? old : now);
+                // What is on its way may be older than what is wanted.
+                CompletableFuture<Void> sent = feed.sending.thenCompose(_ -> send(share, feed, wanted));
+                copies = copies.thenCombine(sent, (count, _) -> count + (feed.confirmedChange >= wanted ? 1 : 0));
+            }
+        }
+        return copies;
+    }
+
+    private CompletableFuture<Void> send(UsageShare share, Feed feed, long wanted) {
+        if (feed.sending.isDone()) {
+            feed.sending = sendUpTo(share, feed, wanted);
+        }
+        return feed.sending;
+    }
+
+    private CompletableFuture<Void> sendUpTo(UsageShare share, Feed feed, long wanted) {
+        if (feed.confirmedChange >= wanted) {
+            return completedFuture(null);
+        }
+        List<Row> rows = share.changedAfter(feed.confirmedChange, ROWS_AT_ONCE);
+        long upTo = rows.size() < ROWS_AT_ONCE ? share.lastChange() : rows.getLast().change();
+        byte[] message = new ByteWriter()
+                .int32(share.id.node())
+                .int64(share.id.sinceMillis())
+                .structs(rows, (row, out) -> row.totals().write(out))
+                .toArray();
+        return broker.copyUsage(feed.keeper.node(), message)
+                .thenComposeAsync(
+                        isSaved -> {
+                            if (!isSaved) {
+                                return completedFuture(null);
+                            }
+                            feed.confirmedChange = upTo;
+                            return sendUpTo(share, feed, wanted);
+                        },
+                        thread);
+    }
+
+    /** The node itself and those after it by id, on other hosts and in other racks as far as there are any. */
+    static List<NodeInfo> keepersOf(int node, Topology topology) {
+        List<NodeInfo> ring = new ArrayList<>(topology.nodes().tailMap(node).values());
+        ring.addAll(topology.nodes().headMap(node).values());
+        ring.removeIf(each -> each.duty() == NodeInfo.Duty.DECOMMISSION);
+        Set<String> hosts = new HashSet<>();
+        Set<String> racks = new HashSet<>();
+        Map<NodeInfo, Integer> crowding = new HashMap<>();
+        for (NodeInfo each : ring) {
+            crowding.put(each, (hosts.add(each.address().host()) ? 0 : 2) + (racks.add(each.rack()) ? 0 : 1));
+        }
+        return ring.stream()
+                .sorted(Comparator.comparing(crowding::get))
+                .limit(JournalRow.COPIES + STAND_INS)
+                .filter(NodeInfo::isRunning)
+                .limit(JournalRow.COPIES)
+                .toList();
+    }
+}
