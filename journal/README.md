@@ -198,6 +198,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-repair-after-a-deletion](a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [scrubbing-across-restarts](scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
 - [a-clock-jump-during-a-restore](a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start
+- [two-full-replicas](two-full-replicas.md): two full disks stopped a partition for a minute while others had room
+- [a-newcomer-that-falls-behind](a-newcomer-that-falls-behind.md): a move never ended if its newcomer copied more slowly than the journal grew
 - [usage-across-restarts](usage-across-restarts.md): usage for billing was lost at every restart
 - [usage-on-a-lost-disk](usage-on-a-lost-disk.md): a lost disk or a retired node took its share of the usage for billing
 - [commands-that-failed-quietly](commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else

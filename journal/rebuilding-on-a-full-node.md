@@ -12,11 +12,7 @@ full for a minute has its replicas rebuilt elsewhere, four at a time. A deadline
 
 **Tests.** `RebuildBesideAFullDiskTest` and `FullNodesTest`. The random schedules' full disks lasted 8 s at most; some now last until replicas move.
 
-**Cost.** Nine bytes in each answer to a ping. A move that is called off loses what it had copied. Partitions with two full replicas still wait for a minute and a copy: after 20 s, replicas were copied that retention was about to free (`DiskTroubleTest`).
-A newcomer that keeps copying, but more slowly than the journal grows, is not given up.
+**Cost.** Nine bytes in each answer to a ping. A move that is called off loses what it had copied. [Two full replicas](two-full-replicas.md) and [a slow newcomer](a-newcomer-that-falls-behind.md) were left for later.
 
 **Found in review.** Relieving full nodes could put all three copies on the one host, or in the one rack, that had room. The last copy elsewhere now stays, since two copies
 take writes (`HostsTest.theLastCopyOnAnotherHost…`). And a newcomer that had been frozen for two minutes lost its copy as it came back; time spent down no longer counts (`SlowNewcomerTest`).
-
-**Still open**, each with a test that is expected to fail. A partition with two full replicas needs a whole new copy before it can confirm anything, which no setting brings within 10 s (`FullNodesTest`).
-A newcomer could be judged by whether it outruns the journal, but the first round of a copy is throttled and the later ones aren't, so that would call off every copy of a hot journal for ever (`SlowNewcomerTest`). Neither was tried.

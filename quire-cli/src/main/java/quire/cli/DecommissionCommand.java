@@ -1,6 +1,5 @@
 package quire.cli;
 
-import quire.http.NodeReport;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -8,6 +7,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.http.ClusterReport;
+import quire.http.NodeReport;
 import quire.model.NodeInfo.Duty;
 
 @Command(

@@ -1,14 +1,12 @@
 package quire.cli;
 
-import quire.http.TenantReport.Share;
-import quire.kafka.quota.Totals;
-import java.util.HashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +18,8 @@ import picocli.CommandLine.Parameters;
 import quire.http.ClusterReport;
 import quire.http.TenantClient;
 import quire.http.TenantReport.NodeUsage;
+import quire.http.TenantReport.Share;
+import quire.kafka.quota.Totals;
 import quire.kafka.quota.Usage;
 
 @Command(
@@ -95,10 +95,12 @@ final class TenantUsageCommand implements Callable<Integer> {
                 share.kept().forEach(copy -> note(copy, latest));
                 placements.add(share.placement());
                 if (share.sinceMillis() == 0) {
-                    gaps.add("Node " + node.id() + " can't read the totals of its earlier runs, so some may be missing.");
+                    gaps.add("Node " + node.id()
+                            + " can't read the totals of its earlier runs, so some may be missing.");
                 }
             } catch (IOException _) {
-                gaps.add("Node " + node.id() + " doesn't answer, so its share is missing, but for what others have copied.");
+                gaps.add("Node " + node.id()
+                        + " doesn't answer, so its share is missing, but for what others have copied.");
             }
         }
         latest.values().forEach(each -> add(Usage.of(each)));

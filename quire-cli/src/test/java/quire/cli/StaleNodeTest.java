@@ -1,7 +1,5 @@
 package quire.cli;
 
-import org.jspecify.annotations.Nullable;
-import quire.http.NodeReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quire.http.ClusterReport;
 import quire.http.ClusterReport.Health;
 import quire.http.ClusterReport.NodeState;
+import quire.http.NodeReport;
 import quire.http.TenantReport.NodeUsage;
 import quire.model.NodeInfo.Duty;
 

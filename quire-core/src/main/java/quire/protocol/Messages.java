@@ -235,7 +235,8 @@ public final class Messages {
             .add(
                     30,
                     FrontEndMessage.Question.class,
-                    (m, out) -> out.int64(m.id()).int64(m.version()).bytes(m.body()).bool(m.isUsage()),
+                    (m, out) ->
+                            out.int64(m.id()).int64(m.version()).bytes(m.body()).bool(m.isUsage()),
                     in -> new FrontEndMessage.Question(in.int64(), in.int64(), in.bytes(), in.bool()))
             .add(
                     31,

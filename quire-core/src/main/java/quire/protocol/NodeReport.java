@@ -17,6 +17,7 @@ import quire.model.ByteWriter;
  * @param backlogBytes what it has read for consumers that are behind, since its last report
  * @param isFull whether its disk takes no more messages
  * @param copiedBytes what it has copied from other replicas, since it started
+ * @param isHeldBack whether its own limit on copying may be what slows its copies
  */
 public record NodeReport(
         List<Load> loads,
@@ -28,20 +29,36 @@ public record NodeReport(
         boolean awaitsHandoffs,
         long backlogBytes,
         boolean isFull,
-        long copiedBytes) {
+        long copiedBytes,
+        boolean isHeldBack) {
     /**
      * One journal's writes. A write's cost is its bytes, and a fixed amount for being a request.
      *
      * @param otherCostPerSecond of all but the {@code hot} partitions
      * @param hot the hottest of a hot journal's partitions, or of those that should leave a quiet one
      * @param cooled some of a hot journal's partitions that should go home
+     * @param bytesPerSecond of the batches alone, in the last few seconds
      */
     public record Load(
             int journal,
             long otherCostPerSecond,
             long retainedBytes,
             List<HotPartition> hot,
-            List<CooledPartition> cooled) {
+            List<CooledPartition> cooled,
+            long bytesPerSecond) {
+        public Load(
+                int journal,
+                long otherCostPerSecond,
+                long retainedBytes,
+                List<HotPartition> hot,
+                List<CooledPartition> cooled) {
+            this(journal, otherCostPerSecond, retainedBytes, hot, cooled, 0);
+        }
+
+        public Load withBytesPerSecond(long rate) {
+            return new Load(journal, otherCostPerSecond, retainedBytes, hot, cooled, rate);
+        }
+
         public long costPerSecond() {
             return otherCostPerSecond
                     + hot.stream().mapToLong(HotPartition::costPerSecond).sum();
@@ -52,7 +69,8 @@ public record NodeReport(
                     .int64(otherCostPerSecond)
                     .int64(retainedBytes)
                     .structs(hot, HotPartition::write)
-                    .structs(cooled, CooledPartition::write);
+                    .structs(cooled, CooledPartition::write)
+                    .int64(bytesPerSecond);
         }
 
         static Load read(ByteReader in) {
@@ -61,7 +79,8 @@ public record NodeReport(
                     in.int64(),
                     in.int64(),
                     in.structs(HotPartition::read),
-                    in.structs(CooledPartition::read));
+                    in.structs(CooledPartition::read),
+                    in.int64());
         }
     }
 
@@ -139,7 +158,8 @@ public record NodeReport(
                 .bool(awaitsHandoffs)
                 .int64(backlogBytes)
                 .bool(isFull)
-                .int64(copiedBytes);
+                .int64(copiedBytes)
+                .bool(isHeldBack);
     }
 
     static NodeReport read(ByteReader in) {
@@ -153,6 +173,7 @@ public record NodeReport(
                 in.bool(),
                 in.int64(),
                 in.bool(),
-                in.int64());
+                in.int64(),
+                in.bool());
     }
 }

@@ -184,7 +184,8 @@ final class ModelTraffic {
                                 false,
                                 replaying.contains(node.id()) ? 20_000_000 : 0,
                                 false,
-                                0));
+                                0,
+                                false));
             }
         }
         return reports;

@@ -79,7 +79,8 @@ public record NodeReport(
                 engine,
                 quorum,
                 node.storage(),
-                node.broker().cluster().version(), !node.hasHandedOverUsage());
+                node.broker().cluster().version(),
+                !node.hasHandedOverUsage());
     }
 
     boolean mayVote() {

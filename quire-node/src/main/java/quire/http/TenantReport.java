@@ -1,10 +1,10 @@
 package quire.http;
 
-import quire.kafka.quota.Totals;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import quire.kafka.quota.Totals;
 import quire.kafka.quota.Usage;
 import quire.model.Catalog;
 import quire.model.Login;

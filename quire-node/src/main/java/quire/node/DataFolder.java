@@ -75,7 +75,9 @@ final class DataFolder {
             String[] inside = entry.toFile().list();
             return inside != null && inside.length == 0;
         }
-        return HARMLESS.contains(name) || UsageFiles.NAMES.contains(name) || UsageShare.Id.ofFile(name).isPresent();
+        return HARMLESS.contains(name)
+                || UsageFiles.NAMES.contains(name)
+                || UsageShare.Id.ofFile(name).isPresent();
     }
 
     private static List<Path> list(Path folder) throws IOException {

@@ -1,6 +1,5 @@
 package quire.node;
 
-import quire.http.TenantReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +24,7 @@ import quire.groups.Groups;
 import quire.groups.limits.GroupStats;
 import quire.http.HttpServer;
 import quire.http.NodeView;
+import quire.http.TenantReport;
 import quire.kafka.KafkaConfig;
 import quire.kafka.KafkaServer;
 import quire.kafka.KafkaStats;

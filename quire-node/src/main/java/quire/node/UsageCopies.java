@@ -1,11 +1,9 @@
 package quire.node;
 
-import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
-import java.util.function.LongSupplier;
-import java.io.UncheckedIOException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,8 +15,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -217,7 +217,9 @@ final class UsageCopies {
         for (NodeInfo keeper : keepersOf(share.id.node(), topology)) {
             if (keeper.id() != broker.nodeId() && share.read()) {
                 Feed feed = ofShare.merge(
-                        keeper.id(), new Feed(keeper.member()), (old, now) -> old.keeper.equals(now.keeper) ? old : now);
+                        keeper.id(),
+                        new Feed(keeper.member()),
+                        (old, now) -> old.keeper.equals(now.keeper) ? old : now);
                 // What is on its way may be older than what is wanted.
                 CompletableFuture<Void> sent = feed.sending.thenCompose(_ -> send(share, feed, wanted));
                 copies = copies.thenCombine(sent, (count, _) -> count + (feed.confirmedChange >= wanted ? 1 : 0));
@@ -238,7 +240,8 @@ final class UsageCopies {
             return completedFuture(null);
         }
         List<Row> rows = share.changedAfter(feed.confirmedChange, ROWS_AT_ONCE);
-        long upTo = rows.size() < ROWS_AT_ONCE ? share.lastChange() : rows.getLast().change();
+        long upTo =
+                rows.size() < ROWS_AT_ONCE ? share.lastChange() : rows.getLast().change();
         byte[] message = new ByteWriter()
                 .int32(share.id.node())
                 .int64(share.id.sinceMillis())

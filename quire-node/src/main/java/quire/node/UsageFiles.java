@@ -117,11 +117,7 @@ final class UsageFiles {
     }
 
     private static Saved decode(ByteReader in) {
-        return new Saved(
-                in.int64(),
-                in.int64(),
-                in.int64(),
-                in.structs(Totals::read));
+        return new Saved(in.int64(), in.int64(), in.int64(), in.structs(Totals::read));
     }
 
     private static int checksum(byte[] bytes) {

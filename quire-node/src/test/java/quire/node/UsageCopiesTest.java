@@ -8,10 +8,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -193,8 +193,9 @@ class UsageCopiesTest {
     void thirtyThousandTenantsAreCopiedAndThenNothingIsSent() {
         List<String> names = IntStream.range(0, 30_000).mapToObj(n -> "t" + n).toList();
         commit(names.stream().map(name -> new Change.PutTenant(tenant(name, 1))).toArray(Change[]::new));
-        node(1).accounts.restore(
-                names.stream().map(name -> new Totals(name, 1, 1, 2, 3)).toList());
+        node(1).accounts
+                .restore(
+                        names.stream().map(name -> new Totals(name, 1, 1, 2, 3)).toList());
         settle();
 
         messages.set(0);
@@ -207,8 +208,8 @@ class UsageCopiesTest {
 
     @Test
     void keepersAreOnOtherHostsIfThereAreAny() {
-        commit(new Change.PutNode(new NodeInfo(
-                info(2).member(), info(1).address(), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)));
+        commit(new Change.PutNode(
+                new NodeInfo(info(2).member(), info(1).address(), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)));
 
         assertThat(UsageCopies.keepersOf(1, cluster.topology()))
                 .extracting(NodeInfo::id)

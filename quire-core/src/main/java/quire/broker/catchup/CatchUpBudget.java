@@ -20,6 +20,8 @@ public final class CatchUpBudget {
     /** All the delay that a busy disk may add to one spell of catching up. Journals are short of a copy meanwhile. */
     static final int COURTESY_TICKS = 10 * Ticks.PER_SECOND;
 
+    private static final int RECENT_TICKS = 10 * Ticks.PER_SECOND;
+
     private final long bytesPerTick;
     private final int replyBytes;
     private final Map<Integer, Integer> repliesByJournal = new HashMap<>();
@@ -27,6 +29,7 @@ public final class CatchUpBudget {
     private long bytes;
     private int courtesyTicks = COURTESY_TICKS;
     private boolean givingWay;
+    private double recentBytesPerTick;
 
     public CatchUpBudget(long bytesPerSecond, int replyBytes) {
         this.replyBytes = replyBytes;
@@ -64,6 +67,12 @@ public final class CatchUpBudget {
 
     void spend(int spent) {
         bytes -= spent;
+        recentBytesPerTick += (double) spent / RECENT_TICKS;
+    }
+
+    /** Generous, since a copy that takes its turns in small steps doesn't reach the limit, and is slowed by it all the same. */
+    public boolean isHoldingBack() {
+        return recentBytesPerTick > bytesPerTick / 4.0;
     }
 
     /** Whether copies should wait for the disk, unless a journal can't commit without them. */
@@ -79,6 +88,7 @@ public final class CatchUpBudget {
         } else if (!catchingUp) {
             courtesyTicks = Math.min(courtesyTicks + 1, COURTESY_TICKS);
         }
+        recentBytesPerTick -= recentBytesPerTick / RECENT_TICKS;
         bytes = Math.min(bytesPerTick, bytes + bytesPerTick);
     }
 }

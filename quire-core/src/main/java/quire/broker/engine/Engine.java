@@ -179,8 +179,8 @@ public final class Engine implements Broker {
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine());
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
-        heartbeat =
-                new HeartbeatResponder(messenger, cluster, journals, delays, telemetry, backlogReads::takeBytesRead);
+        heartbeat = new HeartbeatResponder(
+                messenger, cluster, journals, delays, telemetry, backlogReads::takeBytesRead, catchUpBudget);
         notices = new RegistrationNotices(config.self(), host::fail);
         controller =
                 new ControllerMessageHandler(config, contact, messenger, feed, admin, heartbeat, notices, journals);

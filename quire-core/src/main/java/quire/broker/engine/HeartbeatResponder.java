@@ -3,6 +3,7 @@ package quire.broker.engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
+import quire.broker.catchup.CatchUpBudget;
 import quire.broker.journal.HostedJournal;
 import quire.broker.journal.HostedJournals;
 import quire.broker.journal.LeaderRole;
@@ -24,6 +25,7 @@ final class HeartbeatResponder {
     private final FollowerDelays followerDelays;
     private final Telemetry telemetry;
     private final LongSupplier backlogBytes;
+    private final CatchUpBudget catchUpBudget;
     private boolean stopping;
 
     /** Means nothing to this node, which only keeps it for the next controller. */
@@ -35,13 +37,15 @@ final class HeartbeatResponder {
             HostedJournals journals,
             FollowerDelays followerDelays,
             Telemetry telemetry,
-            LongSupplier backlogBytes) {
+            LongSupplier backlogBytes,
+            CatchUpBudget catchUpBudget) {
         this.messenger = messenger;
         this.cluster = cluster;
         this.journals = journals;
         this.followerDelays = followerDelays;
         this.telemetry = telemetry;
         this.backlogBytes = backlogBytes;
+        this.catchUpBudget = catchUpBudget;
     }
 
     void answer(int controller, ControlMessage.Ping ping, Store.Space space) {
@@ -87,7 +91,8 @@ final class HeartbeatResponder {
                 awaitsHandoffs,
                 backlogBytes.getAsLong(),
                 space == Store.Space.FULL,
-                telemetry.copiedBytes);
+                telemetry.copiedBytes,
+                catchUpBudget.isHoldingBack());
         messenger.send(controller, new ControlMessage.Pong(stopping, cluster.version(), report));
     }
 }

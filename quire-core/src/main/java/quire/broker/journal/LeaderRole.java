@@ -137,7 +137,9 @@ public final class LeaderRole {
 
     /** Null until it has measured for a while. */
     public NodeReport.@Nullable Load load() {
-        return meter.load();
+        return meter.load() instanceof NodeReport.Load load
+                ? load.withBytesPerSecond(committed.bytesPerSecond())
+                : null;
     }
 
     public void end() {

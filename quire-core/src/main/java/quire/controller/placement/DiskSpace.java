@@ -24,6 +24,9 @@ final class DiskSpace {
     /** Retention and ordinary relief get their chance first, since they copy less. */
     private static final int FULL_PATIENCE_SECONDS = 60;
 
+    /** A file that is being rewritten can fill a disk for a moment. */
+    private static final int STOPPED_PATIENCE_SECONDS = 1;
+
     private static final double CLEARLY_LESS = 0.8;
 
     record Relief(JournalRow row, NodeInfo source, NodeInfo target) {}
@@ -62,6 +65,18 @@ final class DiskSpace {
     /** Its replicas take no messages, so they are no copies to count on, however little it holds. */
     boolean staysFull(int node) {
         return secondsFull.get(node) > FULL_PATIENCE_SECONDS;
+    }
+
+    /** Whether the journal refuses writes for a full disk, and one new replica would end that. */
+    boolean stops(JournalRow row, Topology topology) {
+        return row.replicas().stream().anyMatch(node -> secondsFull.get(node.intValue()) > STOPPED_PATIENCE_SECONDS)
+                && copiesWithSpace(row, topology) == JournalRow.MIN_COPIES - 1;
+    }
+
+    private long copiesWithSpace(JournalRow row, Topology topology) {
+        return row.replicas().stream()
+                .filter(id -> !isFull(id) && topology.node(id) instanceof NodeInfo node && node.isOnDuty())
+                .count();
     }
 
     void reportSize(int journal, long retainedBytes) {

@@ -42,7 +42,10 @@ final class MoveFinisher {
                 || !drop(row.newcomer(), row, pending)) {
             return false;
         }
-        LOG.warn("Journal {} calls off its move to node {}, which is full or copies nothing", row.id(), row.newcomer());
+        LOG.warn(
+                "Journal {} calls off its move to node {}, which is full or copies too slowly",
+                row.id(),
+                row.newcomer());
         targets.calledOff(row);
         return true;
     }

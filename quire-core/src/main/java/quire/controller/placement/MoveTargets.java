@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Penalties;
+import quire.protocol.NodeReport;
 
 /**
  * Which nodes can take a replica. Answering pings doesn't show that, so a newcomer is judged by what it copies. One that has
@@ -29,14 +30,16 @@ final class MoveTargets {
     private final Map<Integer, Progress> progressByJournal = new HashMap<>();
     private final Penalties<Integer> failures = new Penalties<>(FIRST_PENALTY_SECONDS, LONGEST_PENALTY_SECONDS);
     private final Penalties<Integer> shortages = new Penalties<>(FIRST_PENALTY_SECONDS, LONGEST_PENALTY_SECONDS);
+    private final CopyRaces races = new CopyRaces();
     private long second;
 
     MoveTargets(DiskSpace space) {
         this.space = space;
     }
 
-    void reportCopied(int node, long bytes) {
-        copiedByNode.put(node, bytes);
+    void report(int node, NodeReport report) {
+        copiedByNode.put(node, report.copiedBytes());
+        races.report(node, report);
     }
 
     /** Called once a second. A node's moves take turns, so whatever it copies is progress for them all. */
@@ -62,20 +65,23 @@ final class MoveTargets {
                         (last, now) -> last.newcomer() == now.newcomer() && last.copiedBytes() == now.copiedBytes()
                                 ? last
                                 : now);
+                races.advance(row, copied, down.contains(row.newcomer()));
             } else {
                 progressByJournal.remove(row.id());
+                races.end(row);
             }
         }
     }
 
-    /** Whether the newcomer, which isn't in sync, has a full disk or has long copied nothing. */
+    /** Whether the newcomer, which isn't in sync, has a full disk, has long copied nothing, or falls ever further behind. */
     boolean isStuck(JournalRow row) {
         return progressByJournal.get(row.id()) instanceof Progress progress
-                && (space.isFull(row.newcomer()) || second - progress.second() > STALLED_SECONDS);
+                && (space.isFull(row.newcomer()) || second - progress.second() > STALLED_SECONDS || races.isLost(row));
     }
 
     void calledOff(JournalRow row) {
         progressByJournal.remove(row.id());
+        races.calledOff(row);
         failures.impose(row.newcomer(), second);
     }
 

@@ -29,7 +29,7 @@ public final class ReassignmentPlanner {
         policy.report(node, report);
         restorer.report(node, report);
         mover.report(node, report.holed());
-        mover.reportCopied(node, report.copiedBytes());
+        mover.reportCopying(node, report);
         space.reportRoom(node, report.hasRoom());
         space.reportFull(node, report.isFull());
         report.loads().forEach(load -> space.reportSize(load.journal(), load.retainedBytes()));

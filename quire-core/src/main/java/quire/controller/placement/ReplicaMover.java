@@ -19,6 +19,7 @@ import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.protocol.ControlMessage.Yield;
+import quire.protocol.NodeReport;
 
 /**
  * Moves replicas off nodes that are gone, being decommissioned or short of space, off hosts that have two copies,
@@ -56,8 +57,8 @@ final class ReplicaMover {
         finisher.reportDamage(node, damaged);
     }
 
-    void reportCopied(int node, long bytes) {
-        targets.reportCopied(node, bytes);
+    void reportCopying(int node, NodeReport report) {
+        targets.report(node, report);
     }
 
     /** Called once a second. Returns the leaders that must step aside before their replicas can go. */
@@ -90,6 +91,13 @@ final class ReplicaMover {
     private void begin(PendingCommit pending, List<NodeInfo> trusted, Int2IntOpenHashMap arriving) {
         ReplicaPlacer placer =
                 new ReplicaPlacer(pending.topology(), pool.layout().width());
+        for (JournalKind kind : BY_URGENCY) {
+            for (JournalRow row : pending.journals()) {
+                if (row.kind() == kind && !row.isMoving() && row.hasLeader() && space.stops(row, pending.topology())) {
+                    unblock(row, pending, trusted, placer, arriving);
+                }
+            }
+        }
         for (JournalKind kind : BY_URGENCY) {
             for (JournalRow row : pending.journals()) {
                 if (row.kind() == kind && !row.isMoving() && row.hasLeader()) {
@@ -146,6 +154,28 @@ final class ReplicaMover {
                 .toList();
         for (NodeInfo source : sources) {
             if (moveToBest(row, source, targets.forRebuilding(row, trusted), pending, placer, arriving)) {
+                return;
+            }
+        }
+    }
+
+    /** A journal that takes no writes can't wait for retention. */
+    private void unblock(
+            JournalRow row,
+            PendingCommit pending,
+            List<NodeInfo> trusted,
+            ReplicaPlacer placer,
+            Int2IntOpenHashMap arriving) {
+        List<NodeInfo> fit = trusted.stream().filter(targets::isFit).toList();
+        List<NodeInfo> holders =
+                row.replicas().stream().map(pending.topology()::node).toList();
+        // One that is to leave anyway is replaced first.
+        if (holders.stream().anyMatch(finisher::mustLeave)) {
+            return;
+        }
+        for (NodeInfo source : holders) {
+            if (space.isFull(source.id())
+                    && moveToBest(row, source, placer.keepingApart(row, source, fit), pending, placer, arriving)) {
                 return;
             }
         }

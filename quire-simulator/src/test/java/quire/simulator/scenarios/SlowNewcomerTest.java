@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.NodeInfo;
 import quire.protocol.CopyMessage;
 import quire.simulator.SimulatedCluster;
@@ -48,7 +47,6 @@ class SlowNewcomerTest extends OneJournalStory {
     }
 
     @Test
-    @ExpectedToFail(value = "any copying counts as progress", withExceptions = AssertionError.class)
     void oneThatCopiesMoreSlowlyThanTheJournalGrowsIsReplaced() {
         for (int minute = 0; minute < 10; minute++) {
             cluster.runFor(ofMinutes(1));
@@ -59,5 +57,16 @@ class SlowNewcomerTest extends OneJournalStory {
         }
 
         assertThat(orders.replicas()).doesNotContain(c);
+    }
+
+    @Test
+    void oneThatIsSlowButGainsOnTheJournalIsKept() {
+        for (int minute = 0; minute < 10 && orders.replicas().contains(c); minute++) {
+            cluster.runFor(ofMinutes(1));
+            orders.fill(1);
+            copies.deliverOldest();
+        }
+
+        assertThat(orders.replicas()).contains(newcomer);
     }
 }
