@@ -7,16 +7,19 @@ The chosen replica, with a minute of read errors just after the loss was accepte
 
 **Fix.**
 
-- Nothing is skipped while the index is being rebuilt. Wrong bytes are still skipped after 5 s, but if the device has refused a read in the last minute, only after ten minutes.
+- Nothing is skipped while the index is being rebuilt. Bytes that the device reads, and that are wrong, are still skipped after 5 s.
+- What the device refuses to read is never given up by a timer. The rest goes into a `-so-far` file, and the replica is **shelved**: one record gives it a number
+  that no journal has, so the node can copy the journal afresh while the store keeps the old batches. It frees each piece that has been copied in full, or whose topic is
+  deleted, or whose `-so-far` file an operator has deleted.
 - `DamageTrimmer` trims at once only past damage that was known before the operator accepted the loss. Other damage goes through the same copy first, and so gets the same wait.
   Each copy begins where the last trim ended, so several holes don't copy the partition several times.
 - A forgotten topic's copy skips nothing.
 - A file with gaps has a name of its own, so that it can't pass for a whole one later.
 
-**Cost.** With a sector that is bad for good, that node stays out of the journal for ten minutes more for each unreadable stretch, and the journal's writes may wait for it.
-At first the node's other replicas waited too, since they take turns. Now another joins in every 10 s while the disk has twice the room that all of those need (`GivenUpReplicas`).
-With less room they still take turns, or none might finish.
+**What failed.** At first refused reads got ten minutes, and were lost after that. Waiting for ever would have let one dead sector keep a node out of its journal. Keeping the
+raw file would have kept other topics from being erased; a shelved replica is still live data, which the store knows how to erase around.
 
-**Still open.** Errors that last longer than that, and then pass. Waiting for ever would let one dead sector stop a journal with no way out, and the unread file can't be kept instead, since it is shared with topics that must be erasable.
+**Cost.** A new kind of log record. A piece with a bad sector is on that disk up to three times, and is tried every 30 s, until the error passes or an operator deletes
+the file. The chosen replica can't be shelved, so read errors that begin there after the loss was accepted stop the journal until they pass or that loss is accepted too.
 
 **Tests.** `SettingAsideTest`, `ReadErrorsDuringALossTest`.

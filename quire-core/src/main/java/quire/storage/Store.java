@@ -1,5 +1,6 @@
 package quire.storage;
 
+import java.util.List;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -40,12 +41,24 @@ public interface Store {
     void drop(int journal);
 
     /**
+     * Takes a replica out of its journal as {@link #drop} does, but keeps it. Returns the negative number that stands for its
+     * journal from now on.
+     */
+    int shelve(int journal);
+
+    /** Their numbers. {@link #journals} leaves them out. */
+    List<Integer> shelved();
+
+    /**
      * Copies what a replica retains of a range into a file for an operator, in the background. The file outlasts the replica,
      * but not its topic. Returns whether it is durable, or there is nothing to copy; ask again until then.
      *
-     * @param skipsDamage otherwise the copy waits until all can be read
+     * @param skipsDamage whether wrong bytes are left out. What the disk refuses to read never is, since that may pass.
      */
     boolean setAside(int journal, OffsetRange range, String partitionName, boolean skipsDamage);
+
+    /** Whether such a copy has all that can be read, in a file of its own, and waits for the rest. Deleting that file ends the wait. */
+    boolean isSetAsideButForUnread(int journal, OffsetRange range);
 
     /**
      * Soon removes from the disk every batch of these partitions that is no longer retained.

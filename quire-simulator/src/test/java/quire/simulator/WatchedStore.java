@@ -1,5 +1,6 @@
 package quire.simulator;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -41,7 +42,9 @@ final class WatchedStore implements Store {
 
             @Override
             public void applied(int journal, Entry entry) {
-                onApplied.accept(journal, entry);
+                if (journal >= 0) {
+ onApplied.accept(journal, entry);
+}
                 listener.applied(journal, entry);
             }
 
@@ -66,6 +69,22 @@ final class WatchedStore implements Store {
     public void drop(int journal) {
         replicas.remove(journal);
         store.drop(journal);
+    }
+
+    @Override
+    public int shelve(int journal) {
+        replicas.remove(journal);
+        return store.shelve(journal);
+    }
+
+    @Override
+    public List<Integer> shelved() {
+        return store.shelved();
+    }
+
+    @Override
+    public boolean isSetAsideButForUnread(int journal, OffsetRange range) {
+        return store.isSetAsideButForUnread(journal, range);
     }
 
     @Override

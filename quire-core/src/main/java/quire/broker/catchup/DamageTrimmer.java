@@ -1,9 +1,9 @@
 package quire.broker.catchup;
 
 import java.io.IOException;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +35,9 @@ public final class DamageTrimmer {
     private final Salvage salvage;
     private final MaintenanceQueue maintenance;
     private final Executor engine;
-    private final Set<OffsetRange> knownBeforeLoss = new HashSet<>();
+
+    /** The journal's loss epoch when each was first reported. An operator who has accepted a later loss was told of it. */
+    private final Map<OffsetRange, Integer> known = new HashMap<>();
 
     public DamageTrimmer(
             LocalJournal journal,
@@ -54,10 +56,8 @@ public final class DamageTrimmer {
 
     /** The same damage is reported again whenever another replica asks for it. */
     public void onDamaged(OffsetRange damaged) {
-        if (!journal.row().isChosenAfterLoss(journal.self().node())) {
-            knownBeforeLoss.add(damaged);
-            return;
-        }
+        boolean isChosen = journal.row().isChosenAfterLoss(journal.self().node());
+        known.putIfAbsent(damaged, isChosen ? journal.row().lossEpoch() : -1);
         if (!isCalledFor(damaged) || !salvage.isSetAside(journal.id(), worthKeeping(damaged))) {
             return;
         }
@@ -74,14 +74,14 @@ public final class DamageTrimmer {
 
     /** All damage that has been reported is mended or gone. */
     void onMended() {
-        knownBeforeLoss.clear();
+        known.clear();
     }
 
     /** The operator has given up the damage that was known. What shows only now may be read errors that pass. */
     private OffsetRange worthKeeping(OffsetRange damaged) {
         long id = damaged.partitionId();
         long from = CopySource.comingStarts(journal.replica()).getOrDefault(id, 0L);
-        long to = knownBeforeLoss.contains(damaged) ? damaged.from() : damaged.to();
+        long to = known.getOrDefault(damaged, Integer.MAX_VALUE) < journal.row().lossEpoch() ? damaged.from() : damaged.to();
         return new OffsetRange(id, Math.min(from, to), to);
     }
 

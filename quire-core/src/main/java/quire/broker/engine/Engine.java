@@ -367,7 +367,7 @@ public final class Engine implements Broker {
     }
 
     public BrokerStatus status() {
-        return status.report(topology, cluster.audit(), journals.all(), givenUp.journals());
+        return status.report(topology, cluster.audit(), journals.all(), givenUp);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package quire.broker.engine;
 
+import quire.broker.replica.GivenUpReplicas;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -90,7 +91,7 @@ final class NodeStatusTracker {
     }
 
     BrokerStatus report(
-            Topology topology, PieceAudit audit, Collection<HostedJournal> journals, List<Integer> givenUp) {
+            Topology topology, PieceAudit audit, Collection<HostedJournal> journals, GivenUpReplicas givenUp) {
         List<BrokerStatus.ReplicaStatus> replicas = journals.stream()
                 .map(HostedJournal::status)
                 .sorted(Comparator.comparingInt(BrokerStatus.ReplicaStatus::journal))
@@ -100,9 +101,9 @@ final class NodeStatusTracker {
                 Stream.concat(
                                 Stream.concat(
                                         notices.rejections().stream(),
-                                        givenUp.isEmpty()
+                                        givenUp.journals().isEmpty()
                                                 ? Stream.empty()
-                                                : Stream.of("setting aside the messages that journals " + givenUp
+                                                : Stream.of("setting aside the messages that journals " + givenUp.journals()
                                                         + " have given up, which takes free disk space")),
                                 Readiness.reasonsAgainst(
                                         state,
@@ -112,7 +113,7 @@ final class NodeStatusTracker {
                                         leadershipWait.isUnderWay(topology))
                                         .stream())
                         .toList(),
-                notices.duplicates(),
+                Stream.concat(notices.duplicates().stream(), givenUp.warnings().stream()).toList(),
                 space,
                 replicas,
                 telemetry.counters(),

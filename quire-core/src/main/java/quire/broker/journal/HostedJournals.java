@@ -81,6 +81,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
 
     /** Only for a node that is registered, whose table is then newer than its disk. */
     public void align(Topology topology, int era) {
+        givenUp.resumeShelved();
         Set<Integer> onDisk = Set.copyOf(store.journals());
         // Such a journal was made in a history whose loss an operator has accepted.
         store.journals().stream().filter(id -> id >= topology.journals().size()).forEach(this::giveUp);

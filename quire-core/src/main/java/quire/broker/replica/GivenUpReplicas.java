@@ -1,5 +1,9 @@
 package quire.broker.replica;
 
+import java.util.Collections;
+import java.util.Set;
+import quire.model.Entry;
+import quire.model.Payload;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -8,7 +12,6 @@ import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.OffsetRange;
-import quire.model.Ticks;
 import quire.partition.Partition;
 import quire.storage.Replica;
 import quire.storage.Store;
@@ -16,15 +19,16 @@ import quire.storage.Store;
 /**
  * The replicas that an accepted loss has given up. Nothing here can tell which of their messages the chosen log has too, and
  * can read, so all are set aside. Only then is a replica dropped, and until then it takes no part in its journal.
+ *
+ * <p>One that waits only for reads that the disk refuses is shelved instead, so that the node can copy the journal afresh.
  */
 public final class GivenUpReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(GivenUpReplicas.class);
-    private static final int TURN_TICKS = 10 * Ticks.PER_SECOND;
 
     private final Store store;
     private final Salvage salvage;
     private final Map<Integer, List<Long>> piecesLeft = new TreeMap<>();
-    private long ticksOfFirst;
+    private final Map<Integer, List<Long>> shelved = new TreeMap<>();
 
     public GivenUpReplicas(Store store, Salvage salvage) {
         this.store = store;
@@ -43,12 +47,33 @@ public final class GivenUpReplicas {
             return;
         }
         LOG.warn("This node sets the messages of its replica of journal {} aside, and then drops it", journal);
-        piecesLeft.put(
-                journal,
-                new ArrayList<>(replica.state().partitions().stream()
-                        .map(Partition::id)
-                        .sorted()
-                        .toList()));
+        piecesLeft.put(journal, piecesOf(replica));
+    }
+
+    /** Goes on with those that an earlier run has shelved. The catalog must be current, since it names the files. */
+    public void resumeShelved() {
+        store.shelved().forEach(number -> shelved.computeIfAbsent(number, this::resume));
+    }
+
+    private List<Long> resume(int number) {
+        Replica replica = store.replica(number);
+        replica.commit(replica.end());
+        return piecesOf(replica);
+    }
+
+    private static List<Long> piecesOf(Replica replica) {
+        return new ArrayList<>(replica.state().partitions().stream()
+                .map(Partition::id)
+                .sorted()
+                .toList());
+    }
+
+    /** Empty unless some are shelved. It follows the node's name. */
+    public List<String> warnings() {
+        return shelved.isEmpty()
+                ? List.of()
+                : List.of("keeps messages that a loss has given up, and that its disk refuses to read; see \"Messages that"
+                        + " were set aside\" in the runbook");
     }
 
     public boolean contains(int journal) {
@@ -59,43 +84,50 @@ public final class GivenUpReplicas {
         return List.copyOf(piecesLeft.keySet());
     }
 
-    /** Returns whether it has dropped one. */
+    /** Returns whether it has dropped or shelved one. */
     public boolean tick() {
+        List.copyOf(shelved.keySet()).forEach(this::releaseFrom);
         if (piecesLeft.isEmpty()) {
             return false;
         }
-        List<Integer> turns = whoseTurn();
-        ticksOfFirst++;
-        for (int journal : turns) {
-            List<Long> left = piecesLeft.getOrDefault(journal, new ArrayList<>());
-            left.removeIf(piece -> salvage.isSetAside(journal, new OffsetRange(piece, 0, Long.MAX_VALUE)));
-            if (left.isEmpty()) {
-                if (journal == turns.getFirst()) {
-                    ticksOfFirst = 0;
-                }
-                piecesLeft.remove(journal);
-                store.drop(journal);
-                return true;
-            }
+        // The smallest goes first, and alone, so that few messages are on the disk twice.
+        int journal = Collections.min(piecesLeft.keySet(), Comparator.comparingLong(this::bytesOf));
+        List<Long> left = piecesLeft.getOrDefault(journal, new ArrayList<>());
+        left.removeIf(piece -> salvage.isSetAside(journal, allOf(piece)));
+        if (!left.stream().allMatch(piece -> store.isSetAsideButForUnread(journal, allOf(piece)))) {
+            return false;
         }
-        return false;
+        piecesLeft.remove(journal);
+        if (left.isEmpty()) {
+            store.drop(journal);
+        } else {
+            shelved.computeIfAbsent(store.shelve(journal), this::resume);
+        }
+        return true;
     }
 
-    /**
-     * The smallest goes first, and alone, so that few messages are on the disk twice. One that takes long may be waiting for a
-     * sector, so others then join it, one by one, as long as there is room for all of them to finish.
-     */
-    private List<Integer> whoseTurn() {
-        List<Integer> bySize = piecesLeft.keySet().stream()
-                .sorted(Comparator.comparingLong(this::bytesOf))
+    /** Frees the pieces that are set aside by now, or whose topics are deleted. */
+    private void releaseFrom(int number) {
+        List<Long> left = shelved.getOrDefault(number, new ArrayList<>());
+        List<Long> done = left.stream()
+                .filter(piece -> salvage.isSetAside(number, allOf(piece)))
                 .toList();
-        long most = Math.min(bySize.size(), 1 + ticksOfFirst / TURN_TICKS);
-        long room = most == 1 ? 0 : store.stats().freeBytes() / 2 - bytesOf(bySize.getFirst());
-        int count = 1;
-        while (count < most && bytesOf(bySize.get(count)) <= room) {
-            room -= bytesOf(bySize.get(count++));
+        left.removeAll(Set.copyOf(done));
+        if (!done.isEmpty()) {
+            Replica replica = store.replica(number);
+            long end = replica.end();
+            replica.append(new Entry(
+                    end, replica.epochBefore(end), replica.state().timeMillis(), new Payload.DeletePartitions(done)));
+            replica.commit(end + 1);
         }
-        return bySize.subList(0, count);
+        if (left.isEmpty()) {
+            shelved.remove(number);
+            store.drop(number);
+        }
+    }
+
+    private static OffsetRange allOf(long piece) {
+        return new OffsetRange(piece, 0, Long.MAX_VALUE);
     }
 
     private long bytesOf(int journal) {

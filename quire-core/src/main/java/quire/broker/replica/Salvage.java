@@ -20,7 +20,7 @@ public final class Salvage {
         return store.setAside(journal, range, nameOf(range.partitionId()), false);
     }
 
-    /** The same for a replica that no other can mend, so that what can't be read has to be left out. */
+    /** The same for a replica that no other can mend, so that damaged batches have to be left out. It still waits for read errors to pass. */
     public boolean isSetAside(int journal, OffsetRange range) {
         return store.setAside(journal, range, nameOf(range.partitionId()), true);
     }

@@ -116,6 +116,11 @@ final class LogReplay {
                         new ReplicaReplay(
                                 Checkpoint.ReplicaImage.empty(key, record.body().int32())));
             case DROP -> byKey.remove(key);
+            case SHELVE -> {
+                if (byKey.get(key) instanceof ReplicaReplay replica) {
+                    replica.shelve();
+                }
+            }
             case MARK, END -> {}
             case BATCH, CONTROL, COPY, TRUNCATE, INSTALL, REWRITE, TRANSFER -> {
                 if (byKey.get(key) instanceof ReplicaReplay replica) {

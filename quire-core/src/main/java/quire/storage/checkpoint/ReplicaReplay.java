@@ -25,6 +25,8 @@ final class ReplicaReplay {
     /** The address of an entry that it has lost. Nothing after that can be applied. */
     private long lostFrom = -1;
 
+    private boolean isShelved;
+
     ReplicaReplay(Checkpoint.ReplicaImage image) {
         this.image = image;
     }
@@ -58,6 +60,11 @@ final class ReplicaReplay {
         }
     }
 
+    /** It counts even after lost entries, since its journal may have another replica by now. */
+    void shelve() {
+        isShelved = true;
+    }
+
     void loseFrom(long address) {
         lostFrom = address;
     }
@@ -72,6 +79,9 @@ final class ReplicaReplay {
             apply(loaded, record);
         }
         waiting.clear();
+        if (isShelved) {
+            loaded.contents().shelve();
+        }
     }
 
     /**

@@ -93,6 +93,11 @@ public final class IndexRebuild {
         return index.health().level() != IndexHealth.Level.INDEX_INCOMPLETE && !isBehind();
     }
 
+    /** Whether it is still trying to index part of some file. */
+    public boolean hasGaps() {
+        return !unread.isEmpty();
+    }
+
     private boolean retry(StoreSnapshot snapshot) throws IOException {
         if (left.isEmpty() && !unread.isEmpty() && (snapshot.nowMillis() >= retryAtMillis || isBehind())) {
             left.addAll(unread.keySet());

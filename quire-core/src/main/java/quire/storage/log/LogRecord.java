@@ -78,7 +78,9 @@ public record LogRecord(long address, ByteBuffer bytes) {
         /** No body. It follows the last write to a segment, and is no part of the log: the next write replaces it. */
         END(10),
         /** Committed end (8), then the number and the goal of the transfer whose copies follow. */
-        TRANSFER(11);
+        TRANSFER(11),
+        /** No body. The replica no longer belongs to its journal, but keeps its batches. */
+        SHELVE(12);
 
         private final int code;
 

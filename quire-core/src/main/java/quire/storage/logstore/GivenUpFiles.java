@@ -1,5 +1,7 @@
 package quire.storage.logstore;
 
+import org.jspecify.annotations.Nullable;
+import quire.storage.integrity.IndexRebuild;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -33,19 +35,21 @@ final class GivenUpFiles {
     private static final String PREFIX = "given-up-";
     private static final String UNFINISHED = ".part";
 
-    /** Ends the name of a file from which something had to be left out. */
+    /** Ends the name of a file from which damaged batches were left out. */
     private static final String WITH_GAPS = "-with-gaps";
 
-    /** For bytes that the device reads, and that are wrong. */
+    /** Ends the name of a file that lacks what the device refused to read. It stands in until a full copy can be made. */
+    private static final String SO_FAR = "-so-far";
+
     private static final long PATIENCE_MILLIS = 5_000;
 
-    /** Read errors may pass. But a sector that is gone for good mustn't keep a journal waiting for ever. */
-    private static final long READ_ERROR_PATIENCE_MILLIS = 600_000;
-
-    /** Within this time of the last read error, the index has taken in what it couldn't read before. */
-    private static final long SETTLING_MILLIS = 60_000;
+    /** Each try at a bad sector may keep the device busy for seconds. */
+    private static final long RETRY_MILLIS = 30_000;
 
     private static final long NOT_FAILING = Long.MIN_VALUE;
+
+    /** @param name of its file */
+    private record Extent(String name, OffsetRange range, long expectedBytes) {}
 
     private static final class Copy {
         final Replica replica;
@@ -58,12 +62,14 @@ final class GivenUpFiles {
         long failingSinceMillis = NOT_FAILING;
         boolean hasAskedForRoom;
         boolean hasGaps;
+        boolean lacksUnread;
+        boolean isResting;
 
-        Copy(Replica replica, OffsetRange range, String partitionName, long expectedBytes, boolean skipsDamage) {
+        Copy(Replica replica, Extent extent, String partitionName, boolean skipsDamage) {
             this.replica = replica;
-            this.range = range;
+            this.range = extent.range();
             this.partitionName = partitionName;
-            this.expectedBytes = expectedBytes;
+            this.expectedBytes = extent.expectedBytes();
             this.skipsDamage = skipsDamage;
             this.offset = range.from();
         }
@@ -76,8 +82,7 @@ final class GivenUpFiles {
     private final Map<String, Copy> copies = new ConcurrentSkipListMap<>();
     private volatile LongPredicate isDeleted = _ -> false;
     private volatile boolean isSweepDue = true;
-    private long readErrorsSeen;
-    private long settledAtMillis = Long.MIN_VALUE;
+    private long retryAtMillis = Long.MIN_VALUE;
 
     GivenUpFiles(ReservedSpaceDisk disk, SpaceGauge gauge, int stepBytes, Set<String> listing) {
         this.disk = disk;
@@ -88,23 +93,31 @@ final class GivenUpFiles {
 
     /** See {@code Store.setAside}. */
     boolean request(Replica replica, OffsetRange wanted, String partitionName, boolean skipsDamage) {
-        if (!(replica.state().partition(wanted.partitionId()) instanceof Partition held)) {
+        if (!(extentOf(replica, wanted) instanceof Extent extent) || isDone(extent.name(), skipsDamage)) {
             return true;
+        }
+        copies.computeIfAbsent(extent.name(), _ -> new Copy(replica, extent, partitionName, skipsDamage));
+        return false;
+    }
+
+    boolean isDoneButForUnread(Replica replica, OffsetRange wanted) {
+        return extentOf(replica, wanted) instanceof Extent extent && files.contains(extent.name() + SO_FAR);
+    }
+
+    /** Null if there is nothing to copy. */
+    private @Nullable Extent extentOf(Replica replica, OffsetRange wanted) {
+        if (!(replica.state().partition(wanted.partitionId()) instanceof Partition held)) {
+            return null;
         }
         long from = Math.max(wanted.from(), replica.startOffset(held.id()));
         long to = Math.min(wanted.to(), held.nextOffset());
         if (from >= to || isDeleted.test(held.id())) {
-            return true;
+            return null;
         }
         // After a loss the same offsets hold other messages, of a later epoch, and a second loss may give those up too.
         String name = PREFIX + held.id() + "-" + from + "-" + (to - 1) + "-e" + held.lastEpoch();
         double share = (double) (to - from) / (held.nextOffset() - held.startOffset());
-        if (!isDone(name, skipsDamage)) {
-            var range = new OffsetRange(held.id(), from, to);
-            copies.putIfAbsent(
-                    name, new Copy(replica, range, partitionName, (long) (share * held.retainedBytes()), skipsDamage));
-        }
-        return isDone(name, skipsDamage);
+        return new Extent(name, new OffsetRange(held.id(), from, to), (long) (share * held.retainedBytes()));
     }
 
     private boolean isDone(String name, boolean skipsDamage) {
@@ -116,32 +129,40 @@ final class GivenUpFiles {
         isSweepDue = true;
     }
 
-    /**
-     * Returns whether it did anything.
-     *
-     * @param isIndexWhole until it is, intact batches may seem to be missing
-     */
-    boolean step(StoreSnapshot snapshot, boolean isIndexWhole) throws IOException {
-        noteReadErrors(snapshot.nowMillis());
+    /** Returns whether it did anything. */
+    boolean step(StoreSnapshot snapshot, IndexRebuild index) throws IOException {
         if (isSweepDue) {
             isSweepDue = false;
             sweep();
         }
+        if (snapshot.nowMillis() >= retryAtMillis) {
+            retryAtMillis = snapshot.nowMillis() + RETRY_MILLIS;
+            wakeResting();
+        }
         for (var copy : copies.entrySet()) {
             if (isDone(copy.getKey(), copy.getValue().skipsDamage)) {
-                copies.remove(copy.getKey());
-            } else if (advance(copy.getKey(), copy.getValue(), snapshot.nowMillis(), isIndexWhole)) {
+                abandon(copy.getKey());
+            } else if (advance(copy.getKey(), copy.getValue(), snapshot.nowMillis(), index)) {
                 return true;
             }
         }
         return false;
     }
 
-    private void noteReadErrors(long nowMillis) {
-        if (readErrorsSeen != disk.readErrors()) {
-            readErrorsSeen = disk.readErrors();
-            settledAtMillis = nowMillis + SETTLING_MILLIS;
+    /** An operator who deletes the file that stands in for a copy gives up what it lacks. */
+    private void wakeResting() throws IOException {
+        if (copies.values().stream().noneMatch(copy -> copy.isResting)) {
+            return;
         }
+        Set<String> listing = disk.list().keySet();
+        copies.forEach((name, copy) -> {
+            copy.isResting = false;
+            if (files.contains(name + SO_FAR) && !listing.contains(name + SO_FAR)) {
+                LOG.warn("{} was deleted, so what it lacked of {} is given up", name + SO_FAR, copy.partitionName);
+                files.add(name + WITH_GAPS);
+                files.remove(name + SO_FAR);
+            }
+        });
     }
 
     private void sweep() throws IOException {
@@ -155,14 +176,14 @@ final class GivenUpFiles {
         }
     }
 
-    private boolean advance(String name, Copy copy, long nowMillis, boolean isIndexWhole) throws IOException {
+    private boolean advance(String name, Copy copy, long nowMillis, IndexRebuild index) throws IOException {
         try {
             if (isDeleted.test(copy.range.partitionId())) {
                 abandon(name);
             } else if (copy.length == 0) {
                 return begin(name, copy);
             } else if (copy.offset < copy.range.to()) {
-                return copySome(name, copy, nowMillis, isIndexWhole);
+                return !copy.isResting && copySome(name, copy, nowMillis, index);
             } else {
                 finish(name, copy);
             }
@@ -190,13 +211,17 @@ final class GivenUpFiles {
         return true;
     }
 
-    private boolean copySome(String name, Copy copy, long nowMillis, boolean isIndexWhole) throws IOException {
+    private boolean copySome(String name, Copy copy, long nowMillis, IndexRebuild index) throws IOException {
+        long errorsBefore = disk.readErrors();
         List<CommittedBatch> batches;
         try {
             batches = copy.replica.read(
                     new OffsetRange(copy.range.partitionId(), copy.offset, copy.range.to()), stepBytes);
         } catch (IOException unreadable) {
-            return isIndexWhole && stepOver(unreadable, copy, nowMillis);
+            // A batch that the index lacks isn't even tried, so any read error since the start may be to blame.
+            boolean mayPass = disk.readErrors() > (index.hasGaps() ? 0 : errorsBefore);
+            copy.isResting = mayPass && files.contains(name + SO_FAR);
+            return !copy.isResting && index.hasIndexedAllItCan() && stepOver(unreadable, copy, nowMillis, mayPass);
         }
         if (batches.isEmpty()) {
             // It has been trimmed or dropped meanwhile. Whoever still cares asks for what is left.
@@ -210,26 +235,27 @@ final class GivenUpFiles {
         return true;
     }
 
-    private boolean stepOver(IOException unreadable, Copy copy, long nowMillis) {
+    private boolean stepOver(IOException unreadable, Copy copy, long nowMillis, boolean mayPass) {
         if (copy.failingSinceMillis == NOT_FAILING) {
             copy.failingSinceMillis = nowMillis;
             LOG.warn("Setting {} aside waits for offset {}, which can't be read", copy.partitionName, copy.offset);
         }
-        noteReadErrors(nowMillis);
-        long patience = nowMillis < settledAtMillis ? READ_ERROR_PATIENCE_MILLIS : PATIENCE_MILLIS;
+        boolean isEarly = nowMillis - copy.failingSinceMillis < PATIENCE_MILLIS && !(mayPass && copy.lacksUnread);
         if (!copy.skipsDamage
-                || nowMillis - copy.failingSinceMillis < patience
+                || isEarly
                 || !(unreadable instanceof PartitionReader.Missing missing)) {
             return false;
         }
         long next = Math.max(copy.offset + 1, missing.range().to());
         LOG.warn(
-                "Offsets {} to {} of {} are damaged, and can't be set aside",
+                "Offsets {} to {} of {} {}",
                 copy.offset,
                 next - 1,
-                copy.partitionName);
+                copy.partitionName,
+                mayPass ? "can't be read now, and are kept until they can" : "are damaged, and can't be set aside");
         copy.offset = next;
         copy.hasGaps = true;
+        copy.lacksUnread |= mayPass;
         copy.failingSinceMillis = NOT_FAILING;
         return true;
     }
@@ -241,18 +267,24 @@ final class GivenUpFiles {
 
     private void finish(String name, Copy copy) throws IOException {
         disk.sync(name + UNFINISHED);
-        String file = copy.hasGaps ? name + WITH_GAPS : name;
+        String file = copy.lacksUnread ? name + SO_FAR : copy.hasGaps ? name + WITH_GAPS : name;
         disk.rename(name + UNFINISHED, file);
         disk.syncDirectory();
         files.add(file);
         copies.remove(name);
+        if (!copy.lacksUnread && files.remove(name + SO_FAR)) {
+            disk.delete(name + SO_FAR);
+        }
         LOG.warn(
-                "Offsets {} to {} of {} are set aside as {} in {}. Read them with `quire journal given-up`, then delete the file.",
+                "Offsets {} to {} of {} are set aside as {} in {}. Read them with `quire journal given-up`{}",
                 copy.range.from(),
                 copy.range.to() - 1,
                 copy.partitionName,
                 file,
-                disk);
+                disk,
+                copy.lacksUnread
+                        ? ". Deleting the file also gives up what the disk has refused to read."
+                        : ", then delete the file.");
     }
 
     private void abandon(String name) throws IOException {

@@ -140,6 +140,21 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public int shelve(int journal) {
+        return replicas.shelve(journal);
+    }
+
+    @Override
+    public List<Integer> shelved() {
+        return replicas.shelved();
+    }
+
+    @Override
+    public boolean isSetAsideButForUnread(int journal, OffsetRange range) {
+        return givenUp.isDoneButForUnread(replicas.replica(journal), range);
+    }
+
+    @Override
     public void erase(long deletions, LongPredicate isDeleted, boolean evenIfSeen) {
         eraser.request(deletions, isDeleted, evenIfSeen);
         givenUp.erase(isDeleted);

@@ -234,7 +234,7 @@ final class StoreAssembler {
         var scrubber = new Scrubber(disk, files, index, counters, config, new ScrubPosition(disk, recovery.listing()));
         List<Housekeeper.Job> jobs = List.of(
                 eraser::step,
-                snapshot -> givenUp.step(snapshot, rebuild.hasIndexedAllItCan()),
+                snapshot -> givenUp.step(snapshot, rebuild),
                 _ -> index.step(gauge.roomBytes() / 2),
                 rebuild::step,
                 snapshot -> !rebuild.isBehind() && audit.step(snapshot));

@@ -90,7 +90,7 @@ public final class StoreInspector {
             case CONTROL -> describe(record.entry()) + " " + record.entry().payload();
             case TRUNCATE, REWRITE -> "end=" + record.afterCommittedEnd().int64();
             case INSTALL, TRANSFER -> "committed=" + record.committedEnd();
-            case CREATE, DROP, MARK, END -> "";
+            case CREATE, DROP, SHELVE, MARK, END -> "";
         };
     }
 

@@ -40,8 +40,8 @@ public final class ReplicaContents {
     private record Basis(JournalState state, int openTransfer, Set<Integer> installedTransfers) {}
 
     private final int key;
-    private final int journal;
     private final Memtable memtable;
+    private volatile int journal;
     private volatile Basis basis;
     private volatile List<Truncation> truncations;
     private volatile EarlyTrims earlyTrims = EarlyTrims.NONE;
@@ -72,6 +72,11 @@ public final class ReplicaContents {
 
     public int journal() {
         return journal;
+    }
+
+    /** Gives it a number that no journal has. */
+    public void shelve() {
+        journal = -1 - key;
     }
 
     public Memtable memtable() {

@@ -62,7 +62,21 @@ public final class StoredReplicas {
     }
 
     public Set<Integer> journals() {
-        return Collections.unmodifiableSet(new TreeMap<>(replicas).keySet());
+        return Collections.unmodifiableSet(new TreeMap<>(replicas.tailMap(0)).keySet());
+    }
+
+    public List<Integer> shelved() {
+        return List.copyOf(replicas.headMap(0).keySet());
+    }
+
+    public int shelve(int journal) {
+        StoredReplica replica = Objects.requireNonNull(replicas.remove(journal));
+        ReplicaContents contents = replica.tail().contents();
+        replica.abandonCopies();
+        log.append(Kind.SHELVE, contents.key(), LogWriter.NO_BODY);
+        contents.shelve();
+        replicas.put(contents.journal(), replica);
+        return contents.journal();
     }
 
     public Replica replica(int journal) {

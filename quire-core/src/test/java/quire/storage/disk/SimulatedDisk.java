@@ -158,13 +158,12 @@ public final class SimulatedDisk implements Disk {
         return usedBytes;
     }
 
+    /** It sees what reads would fail on, too. */
     public synchronized List<String> filesHolding(String text) {
         List<String> names = new ArrayList<>();
         list().forEach((name, length) -> {
             try {
-                if (StandardCharsets.ISO_8859_1
-                        .decode(read(name, 0, length.intValue()))
-                        .toString()
+                if (new String(existing(name).cached.bytes, 0, length.intValue(), StandardCharsets.ISO_8859_1)
                         .contains(text)) {
                     names.add(name);
                 }

@@ -1,11 +1,16 @@
 package quire.storage.logstore;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quire.storage.StoreConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.replica.GivenUpReplicas;
 import quire.broker.replica.Salvage;
 import quire.model.Catalog;
@@ -61,7 +66,6 @@ class SettingAsideTest {
     }
 
     @Test
-    @ExpectedToFail("Nothing tells it from a sector that is gone for good, which mustn't keep a node out for ever")
     void norForOneThatCanBeReadAgainAfterHalfAnHour() {
         breakSector(3000);
         askFor(30 * MINUTE, true);
@@ -72,11 +76,73 @@ class SettingAsideTest {
     }
 
     @Test
-    void aSectorThatStaysBadIsLeftOutInTheEnd() {
+    void aSectorThatStaysBadKeepsNoReplicaInItsJournal() {
         breakSector(3000);
 
-        assertThat(askFor(12 * MINUTE, true)).isTrue();
-        assertThat(lengths().getFirst()).isBetween(wholeBytes - 5000, wholeBytes - 1);
+        assertThat(giveUpAndRun(0).journals()).isEmpty();
+        assertThat(workload.store().journals()).doesNotContain(0);
+        assertThat(workload.disk().list().get(workload.files("-so-far").getFirst()))
+                .isBetween(wholeBytes - 5000, wholeBytes - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 60 * MINUTE})
+    void whatItHoldsIsSetAsideWheneverItCanBeReadThoughTheNodeRestarts(long restartAfter) throws IOException {
+        var written = journal.history().read(new OffsetRange(0, 0, journal.history().state().nextOffset(0)));
+        breakSector(3000);
+        GivenUpReplicas before = giveUpAndRun(0);
+        workload.store().replica(0);
+        run(before, 100 + restartAfter);
+        var restarted = new RunningStore(workload.disk().copy(), StoreConfig.tiny(1), workload.random);
+        restarted.disk.breakSector(segment, -1);
+
+        assertThat(restarted.store.replica(0).end()).isZero();
+        var givenUp = new GivenUpReplicas(restarted.store, new Salvage(restarted.store, new Catalog()));
+        givenUp.resumeShelved();
+        for (int tick = 0; tick < 600; tick++) {
+            givenUp.tick();
+            restarted.runFor(Ticks.MILLIS);
+        }
+
+        var files = restarted.disk.list().subMap("given-up-", "given-up.");
+        assertThat(files).hasSize(1);
+        String copy = ISO_8859_1
+                .decode(restarted.disk.read(files.firstKey(), 0, 1 << 20))
+                .toString();
+        assertThat(written).hasSize(90).allMatch(batch -> copy.contains(new String(batch.bytes(), ISO_8859_1)));
+        assertThat(restarted.store.shelved()).isEmpty();
+    }
+
+    @Test
+    void anOperatorGivesItUpByDeletingTheFile() throws IOException {
+        breakSector(3000);
+        GivenUpReplicas givenUp = giveUpAndRun(0);
+        run(givenUp, 30 * MINUTE);
+        assertThat(givenUp.warnings()).isNotEmpty();
+
+        workload.disk().delete(workload.files("-so-far").getFirst());
+        run(givenUp, 2 * MINUTE);
+
+        assertThat(givenUp.warnings()).isEmpty();
+        assertThat(workload.store().shelved()).isEmpty();
+        assertThat(workload.disk().list()).doesNotContainKey(segment);
+        assertThat(lengths()).isEmpty();
+    }
+
+    @Test
+    void aSweepLooksAtEachFileOnce() throws IOException {
+        SimulatedDisk disk = workload.disk().copy();
+        for (int piece = 0; piece < 200; piece++) {
+            disk.create("given-up-" + (1000 + piece) + "-0-9-e1");
+        }
+        workload.reopen(disk, true);
+        var looks = new AtomicInteger();
+
+        workload.store().erase(0, id -> id >= 1000 && looks.incrementAndGet() > 0 && id >= 1100, false);
+        workload.settle();
+
+        assertThat(lengths()).hasSize(100);
+        assertThat(looks).hasValue(200);
     }
 
     @Test
@@ -100,16 +166,26 @@ class SettingAsideTest {
         }
         workload.settle();
         breakSector(3000);
-        var givenUp = new GivenUpReplicas(workload.store(), new Salvage(workload.store(), new Catalog()));
-        givenUp.add(0);
-        givenUp.add(1);
 
-        for (long waited = 0; waited < 2 * MINUTE; waited += Ticks.MILLIS) {
+        assertThat(giveUpAndRun(0, 1).journals()).isEmpty();
+        assertThat(workload.store().shelved()).hasSize(1);
+    }
+
+    /** Until they have left their journals, or for two minutes. */
+    private GivenUpReplicas giveUpAndRun(int... journals) {
+        var givenUp = new GivenUpReplicas(workload.store(), new Salvage(workload.store(), new Catalog()));
+        IntStream.of(journals).forEach(givenUp::add);
+        for (long waited = 0; waited < 2 * MINUTE && !givenUp.journals().isEmpty(); waited += Ticks.MILLIS) {
+            run(givenUp, Ticks.MILLIS);
+        }
+        return givenUp;
+    }
+
+    private void run(GivenUpReplicas givenUp, long millis) {
+        for (long waited = 0; waited < millis; waited += Ticks.MILLIS) {
             givenUp.tick();
             workload.running().runFor(Ticks.MILLIS);
         }
-
-        assertThat(givenUp.journals()).containsExactly(0);
     }
 
     private void breakSector(long position) {

@@ -139,6 +139,22 @@ class AuditKeepsIntactMessagesTest extends LossStory {
                 .allSatisfy(text -> assertThat(givenUpFilesHolding(text)).isNotEmpty());
     }
 
+    /** The other replicas are empty and nothing lists the piece, so only the audit can have set it aside. */
+    @Test
+    void aPieceThatNothingListsIsSetAsideBeforeItIsDropped() {
+        write("orphaned");
+        Backup withThePiece = backUp(a);
+        orders.moveTo(b);
+        write("kept");
+        deleteBefore(1);
+        cluster.runUntil(() -> orders.earlierPieces().isEmpty(), ofSeconds(60));
+
+        goBackTo(withThePiece);
+
+        assertThat(orders.consumeAll()).containsExactly("kept");
+        assertThat(givenUpFilesHolding("orphaned")).isNotEmpty();
+    }
+
     private List<String> givenUpFilesHolding(String text) {
         return cluster.nodes().stream()
                 .flatMap(node -> node.filesHolding(text).stream())
