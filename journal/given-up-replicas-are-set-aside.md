@@ -9,8 +9,9 @@ then erased that replica, in favour of logs to which nothing had been written.
 is copied into `given-up-…` files before it is dropped (`GivenUpReplicas`), with the entries that it didn't know to be committed. So is
 a replica of a forgotten journal, and a log from before lost metadata that the table no longer gives its node.
 
-`journal accept-loss` first says which log it would keep, how far that falls short of the floor, and what becomes of the others (`LossPreviewTest`). It can't name
-the lost offsets, since only the missing logs know them.
+`journal accept-loss` first says which log it would keep, how far that falls short of the floor, and what becomes of the others (`LossPreviewTest`). It then
+asks every node for its offsets, and says of each partition which it would keep, set aside and lose. Only where a lost end lay is unknown. `controller accept-loss` compares
+the controllers' catalog with the nodes' in the same way. Neither can tell which messages of two forks differ, so it names all that a replica would set aside.
 
 Setting aside only what follows the fork would be cheaper, but the chosen log may be damaged before it.
 

@@ -73,16 +73,18 @@ final class ControllerCommand {
 
         @Override
         public Integer call() throws IOException {
-            List<Voter> voters = Voter.of(Poll.forValue(
+            ClusterReport cluster = Poll.forValue(
                             VERDICT_TIMEOUT, () -> Optional.of(api.cluster()).filter(AcceptLoss::isSettled))
                     .orElseThrow(() -> new CommandFailure(
                             CommandFailure.UNREACHABLE,
-                            "no controller has said yet whether metadata is lost; see `quire status`, and try again")));
+                            "no controller has said yet whether metadata is lost; see `quire status`, and try again"));
+            List<Voter> voters = Voter.of(cluster);
             List<Voter> waiting = voters.stream()
                     .filter(voter -> voter.status() != null && !voter.status().mayVote())
                     .toList();
             requireThatItWouldHelp(voters, waiting);
             System.err.println(table(voters) + "\n");
+            System.err.println(MetadataLossPreview.of(api, cluster) + "\n");
             System.err.println("""
                     WARNING: the cluster goes back to the latest metadata among the running controllers. Of all that was done since:
                       - Topics and partitions that were added are forgotten, and THEIR MESSAGES ARE DELETED from the journals,

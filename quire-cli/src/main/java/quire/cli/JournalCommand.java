@@ -1,5 +1,6 @@
 package quire.cli;
 
+import quire.http.ApiClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -116,6 +117,7 @@ final class JournalCommand {
                 throw new CommandFailure(CommandFailure.MISUSED, "name journals, or else give --all or --moved");
             }
             if (moved) {
+                System.err.println(partitionsAtStake(List.of(), api.cluster()) + "\n");
                 warnOfPiecesAndConfirm();
                 api.acceptJournalLoss(AdminCommand.AcceptLoss.OF_PIECES);
                 output.print(
@@ -126,6 +128,7 @@ final class JournalCommand {
             List<Journal> journals = chosen(cluster);
             System.err.println(table(journals) + "\n");
             journals.forEach(journal -> System.err.println(LossPreview.of(Details.of(journal.id(), cluster)) + "\n"));
+            System.err.println(partitionsAtStake(journals, cluster) + "\n");
             System.err.printf(
                     """
                     WARNING: acknowledged messages in %d partitions may be lost for good, and their offsets given to other
@@ -136,6 +139,15 @@ final class JournalCommand {
             List<Integer> ids = journals.stream().map(Journal::id).toList();
             ids.forEach(api::acceptJournalLoss);
             output.print(Map.of("journals", ids, "lossAccepted", true), () -> "Journals " + ids + " may now go on.");
+        }
+
+        private String partitionsAtStake(List<Journal> journals, ClusterReport cluster) {
+            return LossPreview.ofPartitions(
+                    journals.stream()
+                            .map(journal -> Details.of(journal.id(), cluster))
+                            .toList(),
+                    api.call(ApiClient::catalog),
+                    LossSurvey.take(api, LossSurvey.answering(cluster)));
         }
 
         private void warnOfPiecesAndConfirm() {

@@ -1,5 +1,12 @@
 package quire.cli;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import quire.broker.Holdings.Holding;
+import quire.http.CatalogReport;
+import quire.model.JournalRow;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +39,59 @@ final class LossPreview {
             }
         }
         return String.join("\n  ", lines);
+    }
+
+    /** A line for each partition that is written in these journals, and for any other that would give something up. */
+    static String ofPartitions(List<Details> journals, CatalogReport catalog, LossSurvey survey) {
+        Map<Integer, Integer> keptNodes = new HashMap<>();
+        for (Details details : journals) {
+            int node = kept(details) instanceof Replica replica ? replica.node() : JournalRow.NOBODY;
+            if (node != JournalRow.NOBODY && !survey.hasHeard(node)) {
+                return "Node " + node + " hasn't said which offsets it holds, so they can't be listed. Try again.";
+            }
+            keptNodes.put(details.journal().id(), node);
+        }
+        SortedSet<String> lines = new TreeSet<>();
+        for (CatalogReport.Topic topic : catalog.topics()) {
+            for (int index = 0; index < topic.partitions().size(); index++) {
+                List<String> clauses = fateOf(topic.partitions().get(index), keptNodes, survey);
+                if (!clauses.isEmpty()) {
+                    lines.add(topic.name() + "-" + index + ": " + String.join("; ", clauses) + ".");
+                }
+            }
+        }
+        return (lines.isEmpty()
+                        ? "No partition is known to give up anything."
+                        : "What would become of each partition:\n  " + String.join("\n  ", lines))
+                + "\n" + survey.caveat();
+    }
+
+    private static List<String> fateOf(
+            CatalogReport.Partition partition, Map<Integer, Integer> keptNodes, LossSurvey survey) {
+        List<Holding> survivors =
+                new ArrayList<>(survey.piecesIn(partition.id(), journal -> !keptNodes.containsKey(journal)));
+        List<LossSurvey.Copy> others = new ArrayList<>();
+        for (LossSurvey.Copy copy : survey.copiesOf(partition.id())) {
+            if (keptNodes.get(copy.piece().journal()) instanceof Integer node) {
+                if (node == copy.node()) {
+                    survivors.add(copy.piece());
+                } else {
+                    others.add(copy);
+                }
+            }
+        }
+        others.removeIf(copy -> survivors.contains(copy.piece()));
+        var fate = PartitionFate.of(survivors);
+        boolean isWrittenThere = keptNodes.containsKey(partition.journal());
+        if (!isWrittenThere && fate.givenUp().isEmpty() && others.isEmpty()) {
+            return List.of();
+        }
+        List<String> clauses = fate.clauses();
+        if (isWrittenThere) {
+            clauses.add("LOSES whatever it had from offset " + fate.end() + " on");
+        }
+        clauses.addAll(LossSurvey.setAsideBy(others));
+        return clauses;
     }
 
     private static @Nullable Replica kept(Details details) {

@@ -1,5 +1,14 @@
 package quire.cli;
 
+import java.util.Map;
+import java.util.TreeMap;
+import quire.broker.Holdings;
+import quire.broker.Holdings.Holding;
+import quire.http.CatalogReport;
+import quire.model.Bookmark;
+import quire.model.Lineage;
+import quire.model.OffsetRange;
+import quire.model.PieceIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -44,6 +53,96 @@ class LossPreviewTest {
                 .contains("from node 1's log");
     }
 
+    @Test
+    void itNamesTheOffsetsThatEachPartitionKeepsAndGivesUp() {
+        String preview = offsets(Map.of(1, List.of(open(7, 0, 0, 100)), 2, List.of(open(7, 0, 0, 50))));
+
+        assertThat(preview)
+                .contains(
+                        "orders-0: keeps offsets 0 to 49; LOSES whatever it had from offset 50 on; nodes [1] set aside"
+                                + " their offsets 0 to 99.",
+                        "orders-1: keeps no message; LOSES whatever it had from offset 0 on.")
+                .doesNotContain("elsewhere");
+    }
+
+    @Test
+    void andThoseBeforeDamage() {
+        var damaged = new Holding(7, 0, 0, 0, 50, 1, List.of(new OffsetRange(0, 20, 30)));
+
+        assertThat(offsets(Map.of(2, List.of(damaged))))
+                .contains("SETS ASIDE offsets 0 to 19; LOSES offsets 20 to 29, which can't be read; keeps offsets 30 to 49");
+    }
+
+    @Test
+    void andThoseThatAMovedPartitionHasInHealthyJournalsBeforeAHole() {
+        var first = new Holding(5, 2, -1, 0, 10, 1, List.of());
+        var shortened = new Holding(7, 2, 0, 10, 15, 2, List.of());
+        var last = new Holding(8, 2, 0, 20, 25, 3, List.of());
+
+        assertThat(offsets(Map.of(2, List.of(shortened), 4, List.of(first, last))))
+                .contains("elsewhere-0: SETS ASIDE offsets 0 to 14; LOSES offsets 15 to 19; keeps offsets 20 to 24.");
+    }
+
+    @Test
+    void itListsNothingIfTheChosenNodeIsSilent() {
+        assertThat(offsets(Map.of(1, List.of(open(7, 0, 0, 100))))).contains("can't be listed");
+    }
+
+    @Test
+    void forLostMetadataItNamesTopicsTenantsAndOffsets() {
+        var orders = topic("orders", new CatalogReport.Partition(0, 7));
+        var deleted = topic("deleted", new CatalogReport.Partition(PieceIds.lowestOf(1), 7));
+        var added = topic("bob.added", new CatalogReport.Partition(PieceIds.lowestOf(2), 7));
+        var preview = new MetadataLossPreview(new CatalogReport(
+                new Bookmark(0, 1, 10), Map.of(),
+                8,
+                List.of(orders, deleted),
+                List.of("alice", "carol"),
+                List.of(new Lineage.Skip(2, Long.MAX_VALUE))));
+        preview.compare(new CatalogReport(new Bookmark(0, 1, 5), Map.of(), 8, List.of(deleted), List.of("dave"), List.of()));
+        preview.compare(
+                new CatalogReport(new Bookmark(0, 1, 20), Map.of(), 9, List.of(orders, added), List.of("alice", "bob"), List.of()));
+        var held = List.of(
+                new Holding(7, 0, -1, 0, 10, 1, List.of()),
+                new Holding(8, 0, 0, 10, 20, 2, List.of()),
+                open(7, PieceIds.lowestOf(2), 0, 3));
+
+        assertThat(preview.describe(survey(Map.of(1, held, 2, held))))
+                .contains(
+                        "bob.added-0 IS FORGOTTEN: nodes [1, 2] set aside their offsets 0 to 2.",
+                        "orders-0 was written in a forgotten journal: keeps offsets 0 to 9; nodes [1, 2] set aside their"
+                                + " offsets 10 to 19.",
+                        "Tenant bob IS FORGOTTEN",
+                        "topic deleted comes back",
+                        "tenant carol comes back")
+                .doesNotContain("alice", "dave", "orders comes back");
+    }
+
+    private static Holding open(int journal, long partitionId, long start, long end) {
+        return new Holding(journal, partitionId, start, start, end, 1, List.of());
+    }
+
+    private static CatalogReport.Topic topic(String name, CatalogReport.Partition... partitions) {
+        return new CatalogReport.Topic(name, List.of(partitions));
+    }
+
+    private static LossSurvey survey(Map<Integer, List<Holding>> held) {
+        var byNode = new TreeMap<Integer, Holdings>();
+        held.forEach((node, pieces) -> byNode.put(node, new Holdings(pieces)));
+        return new LossSurvey(byNode);
+    }
+
+    /** Journal 7 would go on from node 2's log. */
+    private static String offsets(Map<Integer, List<Holding>> held) {
+        var topics = List.of(
+                topic("orders", new CatalogReport.Partition(0, 7), new CatalogReport.Partition(1, 7)),
+                topic("elsewhere", new CatalogReport.Partition(2, 8)));
+        return LossPreview.ofPartitions(
+                List.of(details(null, log(1, 1, 50, COMMITTED), log(2, 2, 30, new Floor(2, 30)))),
+                new CatalogReport(Bookmark.NONE, Map.of(), 9, topics, List.of(), List.of()),
+                survey(held));
+    }
+
     private static Replica log(int node, int lastEpoch, long end, Floor lastWritten) {
         var reach = new Reach(lastWritten, new Floor(lastEpoch, end), COMMITTED);
         return new Replica(
@@ -51,6 +150,10 @@ class LossPreviewTest {
     }
 
     private static String preview(@Nullable Integer leader, Replica... replicas) {
+        return LossPreview.of(details(leader, replicas));
+    }
+
+    private static Details details(@Nullable Integer leader, Replica... replicas) {
         var journal = new ClusterReport.Journal(
                 7,
                 JournalKind.QUIET,
@@ -64,6 +167,6 @@ class LossPreviewTest {
                 null,
                 null,
                 "");
-        return LossPreview.of(new Details(journal, List.of(replicas)));
+        return new Details(journal, List.of(replicas));
     }
 }

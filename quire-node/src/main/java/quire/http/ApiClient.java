@@ -1,5 +1,6 @@
 package quire.http;
 
+import quire.broker.Holdings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -73,6 +74,18 @@ public final class ApiClient {
         partitions.forEach(index -> url.append("&partition=").append(index));
         url.append(journal != null ? "&journal=" + journal : "&node=" + leader).append(dryRun ? "&dry-run" : "");
         return Json.read(call("POST", url.toString()), MoveReport.class);
+    }
+
+    public Holdings holdings() throws IOException {
+        return Json.read(call("GET", "api/node/holdings"), Holdings.class);
+    }
+
+    public CatalogReport catalog() throws IOException {
+        return Json.read(call("GET", "api/node/catalog"), CatalogReport.class);
+    }
+
+    public CatalogReport controllerCatalog() throws IOException {
+        return Json.read(call("GET", "api/controller/catalog"), CatalogReport.class);
     }
 
     public void setDuty(int id, NodeInfo.Duty duty) throws IOException {

@@ -1,5 +1,9 @@
 package quire.http;
 
+import java.io.IOException;
+import quire.broker.Holdings;
+import quire.broker.RecalledCatalog;
+import quire.model.ClusterState;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -77,6 +81,14 @@ public interface NodeView {
 
     /** By node id. They are all that a node knows of its cluster until one of them has answered. */
     SortedMap<Integer, Address> controllers();
+
+    /** This and the next two may take a while, so they are not for the port's. */
+    Holdings holdings();
+
+    RecalledCatalog recalledCatalog();
+
+    /** What its controller's whole log gives, committed or not. Empty unless this node is a controller. */
+    Optional<ClusterState> controllerState() throws IOException;
 
     /** Lets this controller vote without hearing from enough of the others to be sure that it has lost nothing. */
     void acceptControllerLoss();

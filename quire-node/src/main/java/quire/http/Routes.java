@@ -43,6 +43,9 @@ final class Routes {
                 slowly(() -> Response.json(new PieceSurvey(node).ofCluster(node.syncedTopic(request.text("name")))));
             case "GET /api/node/pieces" ->
                 slowly(() -> Response.json(new PieceSurvey(node).ofThisNode(request.longNumber("topic"))));
+            case "GET /api/node/holdings" -> slowly(() -> Response.json(node.holdings()));
+            case "GET /api/node/catalog" -> slowly(() -> Response.json(CatalogReport.ofNode(node)));
+            case "GET /api/controller/catalog" -> slowly(() -> Response.json(CatalogReport.ofController(node)));
             case "POST /api/topic/move" -> slowly(() -> Response.json(OperatorMove.serve(node, request)));
             case "GET /api/group" ->
                 slowly(() -> Response.json(new Lookup(node, request.pass()).group(request.text("name"))));

@@ -1,5 +1,8 @@
 package quire.node;
 
+import quire.broker.Holdings;
+import quire.broker.RecalledCatalog;
+import quire.model.ClusterState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -266,6 +269,21 @@ public final class Node implements NodeView {
     @Override
     public SortedMap<Integer, Address> controllers() {
         return config.controllers();
+    }
+
+    @Override
+    public Holdings holdings() {
+        return host.ask(Engine::holdings).join();
+    }
+
+    @Override
+    public RecalledCatalog recalledCatalog() {
+        return host.ask(Engine::recollectCatalog).join().get();
+    }
+
+    @Override
+    public Optional<ClusterState> controllerState() throws IOException {
+        return voter == null ? Optional.empty() : Optional.of(voter.storedState());
     }
 
     @Override

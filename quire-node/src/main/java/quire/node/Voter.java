@@ -1,5 +1,8 @@
 package quire.node;
 
+import quire.model.ChangeSet;
+import quire.quorum.StoredLog;
+import quire.model.ClusterState;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -101,6 +104,16 @@ final class Voter implements Quorum.Listener {
         } else {
             submit(Controller::acceptLoss);
         }
+    }
+
+    ClusterState storedState() throws IOException {
+        StoredLog log = quorum.storedLog();
+        var state = new ClusterState();
+        if (log.snapshot().length > 0) {
+            state.advanceTo(log.snapshot(), ClusterState.Observer.NONE);
+        }
+        log.commands().forEach(command -> state.apply(ChangeSet.decode(command), ClusterState.Observer.NONE));
+        return state;
     }
 
     void submit(Consumer<Controller> task) {

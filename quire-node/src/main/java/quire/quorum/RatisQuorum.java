@@ -156,6 +156,15 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         return run == null ? QuorumStatus.notRunning(whyNotRunning) : run.status();
     }
 
+    /** Reads the disk. */
+    public StoredLog storedLog() throws IOException {
+        VoterRun run = running;
+        if (run == null) {
+            throw new IOException(whyNotRunning);
+        }
+        return run.storedLog(VoterDisk.snapshots(config.directory()));
+    }
+
     /**
      * Lets the voters that are waiting now, this one and those that it can reach, go ahead with the best log among them.
      * They must still be a majority. What only the absent voters hold is lost, even if they come back.

@@ -133,6 +133,10 @@ final class VoterRun implements AutoCloseable {
         }
     }
 
+    StoredLog storedLog(Snapshots snapshots) throws IOException {
+        return StoredLog.read(snapshots, division.getRaftLog());
+    }
+
     boolean hasDamagedFiles() {
         return scrub.foundDamage();
     }

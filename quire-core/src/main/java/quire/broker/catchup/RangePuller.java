@@ -53,6 +53,10 @@ public final class RangePuller {
         position = Math.max(position, existAtPosition);
     }
 
+    List<OffsetRange> wanted() {
+        return List.copyOf(wanted);
+    }
+
     boolean isDone() {
         return wanted.isEmpty();
     }

@@ -30,6 +30,10 @@ public final class ReplicaRepair {
         return !puller.isDone();
     }
 
+    public List<OffsetRange> damaged() {
+        return puller.wanted();
+    }
+
     public Damage damage() {
         if (!isUnderWay()) {
             return Damage.NONE;

@@ -1,5 +1,8 @@
 package quire.broker.engine;
 
+import quire.broker.Holdings;
+import java.util.function.Supplier;
+import quire.broker.RecalledCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -364,6 +367,15 @@ public final class Engine implements Broker {
 
     public Member self() {
         return config.self();
+    }
+
+    public Holdings holdings() {
+        return HoldingsReporter.report(store, journals);
+    }
+
+    /** See {@link MetadataFeed#recollect}. */
+    public Supplier<RecalledCatalog> recollectCatalog() {
+        return feed.recollect(List.of());
     }
 
     public BrokerStatus status() {

@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import java.util.List;
 import java.util.function.LongSupplier;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.catchup.CopySource;
@@ -62,6 +63,11 @@ public final class HostedJournal {
 
     public RoleSwitch roles() {
         return roles;
+    }
+
+    /** What has yet to be mended. */
+    public List<OffsetRange> damaged() {
+        return repair.damaged();
     }
 
     JournalMoves moves() {

@@ -1,5 +1,7 @@
 package quire.broker.metadata;
 
+import java.util.function.Supplier;
+import quire.broker.RecalledCatalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -198,17 +200,25 @@ public final class MetadataFeed {
             return;
         }
         isRecalling = true;
+        Supplier<RecalledCatalog> recall = recollect(digests);
+        host.maintenance().execute(() -> {
+            RecalledCatalog recalled = recall.get();
+            host.engine().execute(() -> {
+                isRecalling = false;
+                messenger.send(controller, new Recollection(recalled.rows(), recalled.bookmark()));
+            });
+        });
+    }
+
+    /** What the holder of an image with these digests lacks. Getting it visits every topic, and so is for another thread. */
+    public Supplier<RecalledCatalog> recollect(List<byte[]> digests) {
         Optional<CatalogImage> onDisk = hasBeenRegistered ? Optional.empty() : Optional.of(saved);
         CatalogAmendments since = amendments;
         Bookmark upTo = hasBeenRegistered ? cluster.bookmark() : since.upTo();
-        host.maintenance().execute(() -> {
-            CatalogImage.Rows rows = since.appliedTo(
-                    onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog())).rowsBeyond(digests));
-            host.engine().execute(() -> {
-                isRecalling = false;
-                messenger.send(controller, new Recollection(rows, upTo));
-            });
-        });
+        return () -> new RecalledCatalog(
+                upTo,
+                since.appliedTo(onDisk.orElseGet(() -> CatalogImage.of(cluster.catalog()))
+                        .rowsBeyond(digests)));
     }
 
     public void onCommit(int from, byte[] changeSet) {

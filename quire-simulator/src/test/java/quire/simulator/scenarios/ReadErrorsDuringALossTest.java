@@ -34,6 +34,7 @@ class ReadErrorsDuringALossTest extends OneJournalStory {
         List<String> written = acceptTheOnlyCopyAsItsReadsBeginToFail();
         cluster.runFor(ofMinutes(1));
         assertThat(a.statusOf(orders).waitingFor()).contains("accept-loss");
+        assertThat(a.broker().holdings().pieces().getFirst().damaged()).isNotEmpty();
 
         cluster.administer(new AdminCommand.AcceptLoss(orders.journal()));
         cluster.healAndSettle();

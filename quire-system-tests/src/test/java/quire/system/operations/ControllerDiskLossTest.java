@@ -27,6 +27,8 @@ class ControllerDiskLossTest {
     @RegisterExtension
     final TestCluster cluster = TestCluster.ofNodes(4).set("journals", 4);
 
+    private boolean hasWrittenWhatIsForgotten;
+
     @Test
     void twoEmptyControllersAndAStaleOneWaitForTheOperator() {
         writeWhatIsKept();
@@ -105,6 +107,7 @@ class ControllerDiskLossTest {
     }
 
     private void writeWhatIsForgotten() {
+        hasWrittenWhatIsForgotten = true;
         cluster.quire("topic", "create", "alice.secret", "--partitions", "4").checked();
         cluster.quireWithInput("secret\n", "produce", "alice.secret").checked();
     }
@@ -117,7 +120,11 @@ class ControllerDiskLossTest {
     }
 
     private void acceptTheLossAndCheck() {
-        assertThat(cluster.quire("controller", "accept-loss").err()).contains("MESSAGES ARE DELETED", "come back");
+        String preview = cluster.quire("controller", "accept-loss").err();
+        assertThat(preview).contains("MESSAGES ARE DELETED", "come back").doesNotContain("kept-");
+        if (hasWrittenWhatIsForgotten) {
+            assertThat(preview).containsPattern("alice.secret-\\d IS FORGOTTEN: nodes .* set aside their offset 0\\.");
+        }
         cluster.quire("controller", "accept-loss", "--yes").checked();
 
         NodeProcess ahead = cluster.node(4);

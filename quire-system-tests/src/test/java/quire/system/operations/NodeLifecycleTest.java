@@ -94,6 +94,8 @@ class NodeLifecycleTest {
             List<ClusterReport.Journal> journals = status().journals();
             return !journals.isEmpty() && journals.stream().allMatch(journal -> journal.leader() == null);
         });
+        assertThat(cluster.quire("journal", "accept-loss", "--all").err())
+                .contains("keeps offset 0; LOSES whatever it had from offset 1 on");
         cluster.quire("journal", "accept-loss", "--all", "--yes").checked();
         assertThat(read()).isEqualTo("kept\n");
     }

@@ -1,0 +1,129 @@
+package quire.cli;
+
+import java.util.Collections;
+import java.util.TreeMap;
+import quire.cli.ControllerCommand.Voter;
+import quire.quorum.QuorumStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import quire.http.ApiClient;
+import quire.http.CatalogReport;
+import quire.http.ClusterReport;
+import quire.model.Bookmark;
+import quire.model.Topic;
+
+/** Says which topics, tenants and offsets would be given up by going back to the controllers' metadata. */
+final class MetadataLossPreview {
+    private static final Comparator<Bookmark> BY_AGE =
+            Comparator.comparingInt(Bookmark::era).thenComparingLong(Bookmark::version);
+
+    private final CatalogReport kept;
+    private final Map<Long, String> keptNames = new HashMap<>();
+    private final Map<Long, String> nodesNames = new HashMap<>();
+    private final SortedSet<String> forgottenTenants = new TreeSet<>();
+    private final SortedSet<String> returning = new TreeSet<>();
+
+    MetadataLossPreview(CatalogReport kept) {
+        this.kept = kept;
+        LossSurvey.addNames(kept, keptNames);
+    }
+
+    static String of(ClusterApi api, ClusterReport cluster) {
+        List<Voter> voters = Voter.of(cluster).stream()
+                .filter(voter -> voter.status() != null)
+                .toList();
+        List<Voter> leaders = voters.stream()
+                .filter(voter -> voter.status() instanceof QuorumStatus status && status.leaderId() == voter.node())
+                .toList();
+        List<CatalogReport> logs = new ArrayList<>();
+        for (Voter voter : leaders.isEmpty() ? voters : leaders) {
+            if (!(LossSurvey.ask(api, voter.address(), ApiClient::controllerCatalog).orElse(null) instanceof CatalogReport log)) {
+                return "Controller " + voter.node() + " hasn't said what it holds, so what would be given up can't be listed.";
+            }
+            logs.add(log);
+        }
+        CatalogReport latest = Collections.max(logs, Comparator.comparing(CatalogReport::bookmark, BY_AGE));
+        var preview = new MetadataLossPreview(latest);
+
+        // A node that has just started knows of none but the controllers, so each is asked for more.
+        Map<Integer, String> answering = new TreeMap<>();
+        var unasked = new TreeMap<>(latest.nodes());
+        unasked.putAll(LossSurvey.answering(cluster));
+        Set<Integer> asked = new HashSet<>();
+        while (unasked.pollFirstEntry() instanceof Map.Entry<Integer, String> node) {
+            if (asked.add(node.getKey())) {
+                LossSurvey.ask(api, node.getValue(), ApiClient::catalog).ifPresent(catalog -> {
+                    answering.put(node.getKey(), node.getValue());
+                    catalog.nodes().forEach(unasked::putIfAbsent);
+                    preview.compare(catalog);
+                });
+            }
+        }
+        return preview.describe(LossSurvey.take(api, answering));
+    }
+
+    void compare(CatalogReport ofNode) {
+        LossSurvey.addNames(ofNode, nodesNames);
+        boolean isEmpty = ofNode.topics().isEmpty() && ofNode.tenants().isEmpty() && ofNode.journals() == 0;
+        if (isEmpty || BY_AGE.compare(ofNode.bookmark(), kept.bookmark()) <= 0) {
+            return;
+        }
+        Set<String> keptTenants = new HashSet<>(kept.tenants());
+        ofNode.tenants().stream().filter(name -> !keptTenants.remove(name)).forEach(forgottenTenants::add);
+        keptTenants.forEach(name -> returning.add("tenant " + name));
+        Set<Long> firstPartitions = new HashSet<>();
+        ofNode.topics().forEach(topic -> firstPartitions.add(topic.partitions().getFirst().id()));
+        kept.topics().stream()
+                .filter(topic -> !firstPartitions.contains(topic.partitions().getFirst().id()))
+                .forEach(topic -> returning.add("topic " + topic.name()));
+    }
+
+    String describe(LossSurvey survey) {
+        Set<Long> partitions = new HashSet<>(survey.partitions());
+        partitions.addAll(nodesNames.keySet());
+        SortedSet<String> fates = new TreeSet<>();
+        partitions.forEach(id -> fateOf(id, survey).ifPresent(fates::add));
+        List<String> lines = new ArrayList<>();
+        lines.add("The cluster would go back to version %d of the metadata."
+                .formatted(kept.bookmark().version()));
+        lines.addAll(fates);
+        forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
+        returning.forEach(what -> lines.add("The deleted " + what + " comes back."));
+        if (lines.size() == 1) {
+            lines.add("No node knows of a partition or tenant that this lacks.");
+        }
+        lines.add(survey.caveat());
+        return String.join("\n  ", lines);
+    }
+
+    private Optional<String> fateOf(long id, LossSurvey survey) {
+        if (keptNames.get(id) instanceof String name) {
+            List<String> inForgottenJournals = LossSurvey.setAsideBy(survey.copiesOf(id).stream()
+                    .filter(copy -> copy.piece().journal() >= kept.journals())
+                    .toList());
+            var fate = PartitionFate.of(survey.piecesIn(id, journal -> journal < kept.journals()));
+            return inForgottenJournals.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of("%s was written in a forgotten journal: %s; %s."
+                            .formatted(name, String.join("; ", fate.clauses()), String.join("; ", inForgottenJournals)));
+        }
+        long number = Topic.numberOf(id);
+        if (kept.unused().stream().noneMatch(range -> range.from() <= number && number < range.to())) {
+            // The controllers know of its deletion.
+            return Optional.empty();
+        }
+        List<String> setAside = LossSurvey.setAsideBy(survey.copiesOf(id));
+        return Optional.of("%s IS FORGOTTEN: %s."
+                .formatted(
+                        nodesNames.getOrDefault(id, "A partition of topic number " + number),
+                        setAside.isEmpty() ? "no node holds a message of it" : String.join("; ", setAside)));
+    }
+}

@@ -1,0 +1,30 @@
+package quire.broker;
+
+import java.util.List;
+import quire.model.OffsetRange;
+
+/**
+ * The offsets that a node's replicas hold, for an operator who is about to accept a loss. Uncommitted batches count, since
+ * whichever log is chosen commits them.
+ */
+public record Holdings(List<Holding> pieces) {
+    public Holdings {
+        pieces = List.copyOf(pieces);
+    }
+
+    /**
+     * One piece of a partition, in one replica.
+     *
+     * @param partitionStart where the partition's messages begin, if this piece is open and so knows; otherwise -1
+     * @param endOffset the first after it
+     * @param damaged what the node has failed to read or mend so far
+     */
+    public record Holding(
+            int journal,
+            long partitionId,
+            long partitionStart,
+            long startOffset,
+            long endOffset,
+            int lastEpoch,
+            List<OffsetRange> damaged) {}
+}

@@ -1,0 +1,65 @@
+package quire.broker.engine;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import quire.broker.Holdings;
+import quire.broker.Holdings.Holding;
+import quire.broker.journal.HostedJournal;
+import quire.broker.journal.HostedJournals;
+import quire.model.Batches;
+import quire.model.OffsetRange;
+import quire.model.Payload;
+import quire.model.PieceIds;
+import quire.partition.Partition;
+import quire.storage.Replica;
+import quire.storage.Store;
+
+/** Visits every piece on the node, so it is for operators only. It needs no metadata. */
+final class HoldingsReporter {
+    private HoldingsReporter() {}
+
+    static Holdings report(Store store, HostedJournals hosted) {
+        List<Holding> all = new ArrayList<>();
+        for (int id : store.journals()) {
+            List<OffsetRange> damaged = hosted.get(id) instanceof HostedJournal journal ? journal.damaged() : List.of();
+            all.addAll(piecesOf(id, store.replica(id), damaged));
+        }
+        return new Holdings(all);
+    }
+
+    private static List<Holding> piecesOf(int journal, Replica replica, List<OffsetRange> damaged) {
+        Map<Long, List<OffsetRange>> damage = damaged.stream().collect(Collectors.groupingBy(OffsetRange::partitionId));
+        Map<Long, Holding> pieces = new HashMap<>();
+        for (Partition held : replica.state().partitions()) {
+            pieces.put(
+                    held.id(),
+                    new Holding(
+                            journal,
+                            PieceIds.partitionOf(held.id()),
+                            held.piece().sealed() ? -1 : held.firstRetainedOffset(),
+                            held.startOffset(),
+                            held.nextOffset(),
+                            held.lastEpoch(),
+                            damage.getOrDefault(held.id(), List.of())));
+        }
+        for (long position = replica.committedEnd(); position < replica.end(); position++) {
+            if (replica.entry(position).payload() instanceof Payload.Batch(long id, byte[] bytes)) {
+                Holding before = pieces.get(id);
+                pieces.put(
+                        id,
+                        new Holding(
+                                journal,
+                                PieceIds.partitionOf(id),
+                                before == null ? -1 : before.partitionStart(),
+                                before == null ? Batches.baseOffset(bytes) : before.startOffset(),
+                                Batches.baseOffset(bytes) + Batches.recordCount(bytes),
+                                Batches.leaderEpoch(bytes),
+                                damage.getOrDefault(id, List.of())));
+            }
+        }
+        return List.copyOf(pieces.values());
+    }
+}

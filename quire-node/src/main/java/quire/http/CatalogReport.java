@@ -1,0 +1,84 @@
+package quire.http;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.stream.Collectors;
+import quire.model.NodeInfo;
+import quire.broker.RecalledCatalog;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quire.model.Bookmark;
+import quire.model.CatalogImage;
+import quire.model.ClusterState;
+import quire.model.Lineage;
+import quire.model.Route;
+import quire.model.Tenant;
+
+/**
+ * The topics and tenants that one node or controller knows, unconfirmed: {@code /api/node/catalog} and {@code
+ * /api/controller/catalog}.
+ *
+ * @param nodes their addresses
+ * @param journals how many there are; 0 from a node that has only the catalog on its disk
+ * @param unused the topic numbers that have never been given out, as far as a controller knows
+ */
+public record CatalogReport(
+        Bookmark bookmark, Map<Integer, String> nodes, int journals, List<Topic> topics, List<String> tenants, List<Lineage.Skip> unused) {
+    public CatalogReport {
+        topics = List.copyOf(topics);
+    }
+
+    /** @param journal where it is written */
+    public record Partition(long id, int journal) {}
+
+    public record Topic(String name, List<Partition> partitions) {}
+
+    static CatalogReport ofNode(NodeView node) {
+        RecalledCatalog recalled = node.recalledCatalog();
+        return of(recalled.bookmark(), recalled.rows(), node.broker().cluster(), List.of());
+    }
+
+    static CatalogReport ofController(NodeView node) {
+        ClusterState state;
+        try {
+            state = node.controllerState()
+                    .orElseThrow(() -> new ApiException(ApiException.NOT_FOUND, "this node is no controller"));
+        } catch (IOException e) {
+            throw new ApiException(ApiException.UNAVAILABLE, "the controller's log can't be read: " + e.getMessage());
+        }
+        var rows = new CatalogImage.Rows(
+                List.copyOf(state.catalog().topics()),
+                List.copyOf(state.catalog().tenants().rows()),
+                List.of());
+        var future = new Lineage.Skip(state.catalog().nextTopicNumber(), Long.MAX_VALUE);
+        return of(
+                state.bookmark(),
+                rows,
+                state,
+                Stream.concat(state.lineage().skipped().stream(), Stream.of(future))
+                        .toList());
+    }
+
+    private static CatalogReport of(
+            Bookmark bookmark, CatalogImage.Rows rows, ClusterState state, List<Lineage.Skip> unused) {
+        List<Topic> topics = rows.topics().stream()
+                .map(topic -> new Topic(
+                        topic.name(),
+                        IntStream.range(0, topic.partitionCount())
+                                .mapToObj(index -> partition(state.catalog().routeOf(topic, index)))
+                                .toList()))
+                .toList();
+        List<String> tenants = rows.tenants().stream()
+                .filter(row -> !row.deleted() && !row.name().equals(Tenant.DEFAULTS))
+                .map(Tenant::name)
+                .toList();
+        Map<Integer, String> nodes = state.topology().nodes().values().stream()
+                .collect(Collectors.toMap(NodeInfo::id, node -> node.address().toString()));
+        return new CatalogReport(bookmark, nodes, state.topology().journals().size(), topics, tenants, unused);
+    }
+
+    private static Partition partition(Route route) {
+        return new Partition(route.partitionId(), route.journal());
+    }
+}
