@@ -29,6 +29,11 @@ final class Clients {
         stopped = true;
     }
 
+    void resume() {
+        stopped = false;
+        act();
+    }
+
     /** Has each partition's producers try, and names a partition that has acknowledged nothing sent since a time. */
     Optional<String> stalledSince(long time) {
         Optional<String> stalled = Optional.empty();

@@ -269,6 +269,27 @@ final class PartitionHistory {
         }
     }
 
+    /** For a partition whose metadata has been lost, so that this record of it has stopped. */
+    void checkSurvival(long start, long end, boolean keepsItsStart) {
+        if (end < nextOffset || (keepsItsStart && start > Math.max(startOffset, trimAskedFor))) {
+            throw world.violation(
+                    "%s had offsets %d to %d, and has %d to %d", partition, startOffset, nextOffset - 1, start, end - 1);
+        }
+    }
+
+    /** Compares the texts of batches with as much as this has a record of, and returns the offset after that. */
+    long checkTexts(long offset, List<String> texts) {
+        long next = offset;
+        for (int i = 0; i < texts.size() && next < nextOffset; i++) {
+            Batch batch = batches.floorEntry(next).getValue();
+            if (!batch.attempt().content.text().equals(texts.get(i))) {
+                throw world.violation("%s has another message at offset %d", partition, next);
+            }
+            next = batch.endOffset();
+        }
+        return next;
+    }
+
     /** What was read must be the committed batches from the one that holds the offset on, without a gap. */
     void checkRead(SimulatedNode node, long offset, List<byte[]> read) {
         long next = offset;

@@ -106,6 +106,20 @@ final class Schedule {
         cluster.inspector.readPiecesLeftByLoss();
         fallSilent();
         cluster.inspector.audit();
+        if (world.chance(1.0)) {
+            restoreControllers(nemesis, clients);
+        }
+    }
+
+    private void restoreControllers(Nemesis nemesis, Clients clients) {
+        RestorePhase phase = new RestorePhase(cluster, operator);
+        clients.resume();
+        whileMoving(() -> nemesis.rage(world.between(World.SECOND, 8 * World.SECOND)));
+        clients.stop();
+        recover(clients);
+        world.runFor(3 * World.SECOND);
+        recover(clients);
+        phase.restore();
     }
 
     /** Skewed load, and perhaps a straggler, until the controller moves something; then faults, with the move half done. */

@@ -3,6 +3,7 @@ package quire.simulator;
 /** What the schedules are meant to bring about. A campaign counts the schedules that did, so that none goes untried unseen. */
 enum Situation {
     TWO_OLD_DISKS,
+    CONTROLLERS_RESTORED_BESIDE_A_BAD_DISK,
     MOVE_FINISHED,
     SEVERAL_ROUTES_IN_ONE_COMMIT,
     RETURN_TO_A_JOURNAL,
