@@ -18,7 +18,12 @@ public record Absentee(int node, Floor chosen, int epoch, boolean replaced) {
 
     /** Whether a log that ends there may be the only one with some messages, and no leader is to compare it any more. */
     boolean mustSetAside(Floor logEnd) {
-        return replaced && logEnd.isAbove(chosen) && logEnd.epoch() <= epoch;
+        return replaced && goesFurther(logEnd);
+    }
+
+    /** Whether a log that ends there has entries that the journal went on without. */
+    public boolean goesFurther(Floor logEnd) {
+        return logEnd.isAbove(chosen) && logEnd.epoch() <= epoch;
     }
 
     public void write(ByteWriter out) {

@@ -57,7 +57,10 @@ public interface Store {
      */
     boolean setAside(int journal, OffsetRange range, String partitionName, boolean skipsDamage);
 
-    /** Whether such a copy has all that can be read, in a file of its own, and waits for the rest. Deleting that file ends the wait. */
+    /** The same for consecutive batches of one piece that aren't committed. */
+    boolean setAside(long pieceId, List<byte[]> batches, String partitionName);
+
+    /** Whether a replica's copy has all that can be read, in a file of its own, and waits for the rest. Deleting that file ends the wait. */
     boolean isSetAsideButForUnread(int journal, OffsetRange range);
 
     /**

@@ -54,6 +54,14 @@ class LostOffsetsTest {
     }
 
     @Test
+    void aCommitWhoseEpochWasLeftAtZeroStays() {
+        goOnFromTwoMessages(node);
+        commit(5, 0);
+
+        assertThat(resumesAt()).isEqualTo(5);
+    }
+
+    @Test
     void withoutALossInItsJournalACommitIsNeitherLoweredNorKeptWaiting() {
         commit(5, epoch);
         node.broker.setLeader(journal, InMemoryBroker.NODE);

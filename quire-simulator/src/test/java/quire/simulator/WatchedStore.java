@@ -83,6 +83,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public boolean setAside(long pieceId, List<byte[]> batches, String partitionName) {
+        return store.setAside(pieceId, batches, partitionName);
+    }
+
+    @Override
     public boolean isSetAsideButForUnread(int journal, OffsetRange range) {
         return store.isSetAsideButForUnread(journal, range);
     }

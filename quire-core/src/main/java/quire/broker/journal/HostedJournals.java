@@ -1,5 +1,6 @@
 package quire.broker.journal;
 
+import quire.model.Absentee;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
@@ -93,6 +94,8 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
                     giveUp(row.id());
                 } else if (!belongsHere) {
                     drop(row.id());
+                } else {
+                    setAsideUnheardTail(row);
                 }
             }
             HostedJournal journal = hosted.get(row.id());
@@ -126,6 +129,22 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
                 && row.hasReplacedUnseen(
                         self,
                         new Floor(lastEpochOf(row), store.replica(row.id()).end()));
+    }
+
+    /** It can't tell whether its last entries were acknowledged. If they were, it may have the only copy. */
+    private void setAsideUnheardTail(JournalRow row) {
+        for (Absentee away : row.absentees()) {
+            boolean hasFollowedSince = hosted.get(row.id()) instanceof HostedJournal journal
+                    && journal.row().epoch() > away.epoch();
+            var end = new Floor(lastEpochOf(row), store.replica(row.id()).end());
+            if (away.node() == self
+                    && !hasFollowedSince
+                    && away.goesFurther(end)
+                    && givenUp.addTail(
+                            row.id(), end.epoch() == away.chosen().epoch() ? away.chosen().end() : 0)) {
+                leave(row.id());
+            }
+        }
     }
 
     private int lastEpochOf(JournalRow row) {

@@ -1,5 +1,6 @@
 package quire.broker.replica;
 
+import java.util.stream.Stream;
 import java.util.Collections;
 import java.util.Set;
 import quire.model.Entry;
@@ -29,6 +30,7 @@ public final class GivenUpReplicas {
     private final Salvage salvage;
     private final Map<Integer, List<Long>> piecesLeft = new TreeMap<>();
     private final Map<Integer, List<Long>> shelved = new TreeMap<>();
+    private final Map<Integer, Long> tailsLeft = new TreeMap<>();
 
     public GivenUpReplicas(Store store, Salvage salvage) {
         this.store = store;
@@ -36,9 +38,10 @@ public final class GivenUpReplicas {
     }
 
     public void add(int journal) {
-        if (contains(journal)) {
+        if (piecesLeft.containsKey(journal)) {
             return;
         }
+        tailsLeft.remove(journal);
         Replica replica = store.replica(journal);
         // Its last entries may have been acknowledged, and only committed ones can be read.
         replica.commit(replica.end());
@@ -48,6 +51,22 @@ public final class GivenUpReplicas {
         }
         LOG.warn("This node sets the messages of its replica of journal {} aside, and then drops it", journal);
         piecesLeft.put(journal, piecesOf(replica));
+    }
+
+    /**
+     * Keeps a replica out of its journal until its uncommitted batches from a position on are set aside, since a leader is about
+     * to overwrite them. Returns whether it has to wait.
+     */
+    public boolean addTail(int journal, long from) {
+        if (salvage.isTailSetAside(journal, from)) {
+            return false;
+        }
+        LOG.warn(
+                "Journal {} went on without this node's last messages, so it sets them aside. They were acknowledged only if the"
+                        + " other replicas' disks are old copies.",
+                journal);
+        tailsLeft.put(journal, from);
+        return true;
     }
 
     /** Goes on with those that an earlier run has shelved. The catalog must be current, since it names the files. */
@@ -77,16 +96,19 @@ public final class GivenUpReplicas {
     }
 
     public boolean contains(int journal) {
-        return piecesLeft.containsKey(journal);
+        return piecesLeft.containsKey(journal) || tailsLeft.containsKey(journal);
     }
 
     public List<Integer> journals() {
-        return List.copyOf(piecesLeft.keySet());
+        return Stream.concat(piecesLeft.keySet().stream(), tailsLeft.keySet().stream()).toList();
     }
 
-    /** Returns whether it has dropped or shelved one. */
+    /** Returns whether it has finished with one. */
     public boolean tick() {
         List.copyOf(shelved.keySet()).forEach(this::releaseFrom);
+        if (tailsLeft.entrySet().removeIf(tail -> salvage.isTailSetAside(tail.getKey(), tail.getValue()))) {
+            return true;
+        }
         if (piecesLeft.isEmpty()) {
             return false;
         }

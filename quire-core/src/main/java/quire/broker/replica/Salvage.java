@@ -1,5 +1,11 @@
 package quire.broker.replica;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quire.model.Payload;
+import quire.storage.Replica;
 import quire.model.Catalog;
 import quire.model.OffsetRange;
 import quire.model.Topic;
@@ -23,6 +29,19 @@ public final class Salvage {
     /** The same for a replica that no other can mend, so that damaged batches have to be left out. It still waits for read errors to pass. */
     public boolean isSetAside(int journal, OffsetRange range) {
         return store.setAside(journal, range, nameOf(range.partitionId()), true);
+    }
+
+    /** The same for the batches among a replica's uncommitted entries, from a position on. */
+    public boolean isTailSetAside(int journal, long from) {
+        Replica replica = store.replica(journal);
+        Map<Long, List<byte[]>> byPiece = new TreeMap<>();
+        for (long position = Math.max(from, replica.committedEnd()); position < replica.end(); position++) {
+            if (replica.entry(position).payload() instanceof Payload.Batch(long piece, byte[] bytes)) {
+                byPiece.computeIfAbsent(piece, _ -> new ArrayList<>()).add(bytes);
+            }
+        }
+        byPiece.entrySet().removeIf(each -> store.setAside(each.getKey(), each.getValue(), nameOf(each.getKey())));
+        return byPiece.isEmpty();
     }
 
     private String nameOf(long pieceId) {

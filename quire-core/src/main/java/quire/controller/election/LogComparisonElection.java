@@ -134,7 +134,10 @@ final class LogComparisonElection {
                     row.id(),
                     longest.from().node());
         }
-        return Optional.of(makeLeader(longest, withFindings(row, answers, longest)));
+        // A longer log outside the set has all that the members have. If their disks are old, the rest was acknowledged.
+        ReportedLog furthest = Collections.max(answers, BY_LENGTH);
+        ReportedLog winner = BY_LENGTH.compare(furthest, longest) > 0 ? furthest : longest;
+        return Optional.of(makeLeader(winner, withFindings(row, answers, winner)));
     }
 
     /** However long the outage was, the nodes that it struck come back at about the same time. */

@@ -1,5 +1,6 @@
 package quire.storage.logstore;
 
+import quire.model.Batches;
 import org.jspecify.annotations.Nullable;
 import quire.storage.integrity.IndexRebuild;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -48,11 +49,19 @@ final class GivenUpFiles {
 
     private static final long NOT_FAILING = Long.MIN_VALUE;
 
-    /** @param name of its file */
-    private record Extent(String name, OffsetRange range, long expectedBytes) {}
+    private record Extent(OffsetRange range, int lastEpoch, long expectedBytes) {
+        /** After a loss the same offsets hold other messages, of a later epoch, and a second loss may give those up too. */
+        String name() {
+            return PREFIX + range.partitionId() + "-" + range.from() + "-" + (range.to() - 1) + "-e" + lastEpoch;
+        }
+    }
+
+    private interface Source {
+        List<byte[]> read(OffsetRange range) throws IOException;
+    }
 
     private static final class Copy {
-        final Replica replica;
+        final Source source;
         final OffsetRange range;
         final String partitionName;
         final long expectedBytes;
@@ -65,8 +74,8 @@ final class GivenUpFiles {
         boolean lacksUnread;
         boolean isResting;
 
-        Copy(Replica replica, Extent extent, String partitionName, boolean skipsDamage) {
-            this.replica = replica;
+        Copy(Source source, Extent extent, String partitionName, boolean skipsDamage) {
+            this.source = source;
             this.range = extent.range();
             this.partitionName = partitionName;
             this.expectedBytes = extent.expectedBytes();
@@ -96,8 +105,26 @@ final class GivenUpFiles {
         if (!(extentOf(replica, wanted) instanceof Extent extent) || isDone(extent.name(), skipsDamage)) {
             return true;
         }
-        copies.computeIfAbsent(extent.name(), _ -> new Copy(replica, extent, partitionName, skipsDamage));
+        Source source = range -> replica.read(range, stepBytes).stream()
+                .map(CommittedBatch::bytes)
+                .toList();
+        copies.computeIfAbsent(extent.name(), _ -> new Copy(source, extent, partitionName, skipsDamage));
         return false;
+    }
+
+    boolean request(long pieceId, List<byte[]> batches, String partitionName) {
+        var range = new OffsetRange(pieceId, Batches.baseOffset(batches.getFirst()), endOf(batches.getLast()));
+        long bytes = batches.stream().mapToLong(batch -> batch.length).sum();
+        var extent = new Extent(range, Batches.leaderEpoch(batches.getLast()), bytes);
+        if (isDeleted.test(pieceId) || files.contains(extent.name())) {
+            return true;
+        }
+        copies.computeIfAbsent(extent.name(), _ -> new Copy(_ -> batches, extent, partitionName, false));
+        return false;
+    }
+
+    private static long endOf(byte[] batch) {
+        return Batches.baseOffset(batch) + Batches.recordCount(batch);
     }
 
     boolean isDoneButForUnread(Replica replica, OffsetRange wanted) {
@@ -114,10 +141,8 @@ final class GivenUpFiles {
         if (from >= to || isDeleted.test(held.id())) {
             return null;
         }
-        // After a loss the same offsets hold other messages, of a later epoch, and a second loss may give those up too.
-        String name = PREFIX + held.id() + "-" + from + "-" + (to - 1) + "-e" + held.lastEpoch();
         double share = (double) (to - from) / (held.nextOffset() - held.startOffset());
-        return new Extent(name, new OffsetRange(held.id(), from, to), (long) (share * held.retainedBytes()));
+        return new Extent(new OffsetRange(held.id(), from, to), held.lastEpoch(), (long) (share * held.retainedBytes()));
     }
 
     private boolean isDone(String name, boolean skipsDamage) {
@@ -213,10 +238,9 @@ final class GivenUpFiles {
 
     private boolean copySome(String name, Copy copy, long nowMillis, IndexRebuild index) throws IOException {
         long errorsBefore = disk.readErrors();
-        List<CommittedBatch> batches;
+        List<byte[]> batches;
         try {
-            batches = copy.replica.read(
-                    new OffsetRange(copy.range.partitionId(), copy.offset, copy.range.to()), stepBytes);
+            batches = copy.source.read(new OffsetRange(copy.range.partitionId(), copy.offset, copy.range.to()));
         } catch (IOException unreadable) {
             // A batch that the index lacks isn't even tried, so any read error since the start may be to blame.
             boolean mayPass = disk.readErrors() > (index.hasGaps() ? 0 : errorsBefore);
@@ -227,9 +251,9 @@ final class GivenUpFiles {
             // It has been trimmed or dropped meanwhile. Whoever still cares asks for what is left.
             abandon(name);
         }
-        for (CommittedBatch batch : batches) {
-            append(name, copy, batch.bytes());
-            copy.offset = batch.endOffset();
+        for (byte[] batch : batches) {
+            append(name, copy, batch);
+            copy.offset = endOf(batch);
         }
         copy.failingSinceMillis = NOT_FAILING;
         return true;

@@ -150,6 +150,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public boolean setAside(long pieceId, List<byte[]> batches, String partitionName) {
+        return givenUp.request(pieceId, batches, partitionName);
+    }
+
+    @Override
     public boolean isSetAsideButForUnread(int journal, OffsetRange range) {
         return givenUp.isDoneButForUnread(replicas.replica(journal), range);
     }

@@ -58,7 +58,8 @@ public final class LostOffsets {
         for (var offsets : group.topics()) {
             if (directory.topic(offsets.name(), offsets.topicId()) instanceof Topic topic) {
                 for (var commit : offsets.partitions()) {
-                    if (commit.committedLeaderEpoch() < 0 || commit.partitionIndex() >= topic.partitionCount()) {
+                    // Epochs begin at 1. A client that keeps none may leave the field at 0.
+                    if (commit.committedLeaderEpoch() < 1 || commit.partitionIndex() >= topic.partitionCount()) {
                         continue;
                     }
                     Route route = directory.catalog().routeOf(topic, commit.partitionIndex());
