@@ -11,10 +11,23 @@ finds out by itself, and can tell its application.
 while there is none. For a partition that has ever moved, so does any commit from before its present leader. Such an offset reads back lower than it was
 committed. Questions between front ends now begin with their kind.
 
-**Still open, for clients that know nothing of epochs.** A running one's fetch is the same, byte for byte, as that of one which has read the new messages
-up to 100, so no answer is right for both. Stamping its commits with the epoch of the moment would fail too: it commits its old position again after the loss.
-The two can differ only if offsets are never used again. Nothing that survives says how many were lost, so the partition would have to jump
-far ahead, and leave a gap, where we promise contiguous offsets. Starting it beyond the gap would keep that promise, but give up all that
-survived. We built neither.
+An epoch of 0 counts as none, since no leader has it.
 
-**Test.** `OldDisksTest.aConsumerThatKnowsNoEpochs…`, which is expected to fail. The runbook says how to move such groups back.
+**Why such an offset may read back lower.** The commit is 100, the loss began at 50, and the client will fetch from wherever it is told. The coordinator has three answers.
+With 100 it skips fifty acknowledged messages. With an error, the group isn't served again though the operator has accepted the loss, and nor is a client that would have
+asked by itself. With 50 it reads each new message once, and no old one again. Only the last loses neither messages nor service, and it applies only where an operator
+has given up the very messages that the commit stood for.
+
+**Still open, for clients that know nothing of epochs, and why.** Offsets are contiguous, so the new messages get 50, 51 and so on. Take two consumers without a group. X read up to 100
+before the loss. Y has read the new messages up to 100. Each connects afresh and fetches from 100, and the two requests are the same bytes to the same cluster. Y must be given
+message 100 and nothing else. X then skips 50 to 99. Nor would it help to know X for what it is: a client discards whatever lies below the offset that it asked for, and
+"out of range" sends it to the end by default.
+
+So the two must be at different offsets, and the lost ones must never be used again. Nothing that survives says how many there were, so the partition would jump far ahead.
+That leaves a gap, or else moves the start past all that survived, where X is out of range again.
+
+A group's member could be made to rejoin and be told a lower offset. That would take an epoch stamped on every such commit, and a new generation for every group at each
+loss, so that old positions aren't committed again. It isn't built.
+
+**Tests.** `OldDisksTest.aConsumerThatKnowsNoEpochs…` is X, and is expected to fail. `.oneThatHasReadTheNewMessages…` is Y: the same story and the same request, with the
+other answer. The runbook says how to move such groups back.

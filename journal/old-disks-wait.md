@@ -16,6 +16,9 @@ journal, but a partition that had moved out meanwhile went on, with 114 acknowle
   or replaced. At first a replaced one was forgotten, and dropped the only copy when it returned. It now stays in the row, and sets its replica aside
   if its log is longer (`OldDisksTest.soIsAReplicaThatWasReplaced…`). After a power cut under load it often is, by entries that nobody was told of, and
   the operator then has files to delete.
+- A returning replica proves the loss only if it knows its last entries to be committed, and after a crash it doesn't. Its new leader then overwrote the only
+  copy. It now sets those batches aside first (`whatTheThirdMemberDoesNotKnow…`). That too leaves small files after an ordinary outage under load, if a node is over 5 s late.
+- A replica outside the set that answers with a longer log is elected, since it has all that the members have (`aLongerLogOutsideTheSet…`).
 
 **Tests.** `OldDisksTest`. The simulator checks at each commit that the floor is an entry that was committed.
 
@@ -32,5 +35,15 @@ The only other way is to record every write on a fourth machine before it is ack
 moves the same argument to three copies. So copies from the last 3 s can still lose what followed them, until C returns and halts the
 journal. `OldDisksTest.twoCopiesFromTheLastSeconds…` shows it, and is expected to fail.
 
-The 3 s count from the last report that a controller committed. Journals take writes while there is no controller, and the same two histories then
-differ by all that was written in that time.
+`theSameBytesAfterAPowerCutMustGoOn` is the first history.
+
+The same argument covers two more cases, each with a test that is expected to fail:
+
+- **Older copies that no controller has heard past.** Let the power go on every other machine when the copies are made, and on the three replicas an hour later. That leaves
+  the same bytes as one power cut of everything. Only refusing writes without a controller would bound the 3 s, and healthy journals are promised to go on. It also rules out
+  the fourth machine.
+- **One copy beside an empty disk, with C out of sync and away.** That leaves the same bytes as a crash of A and the loss of B's disk, which is one bad disk, after which
+  nodes are promised to become ready by themselves (`OutageTest.oneIntactDiskDoesNotWaitLong…`).
+
+It assumes that a copy can't be told from its original, as a volume's snapshot can't. It says only that the journal has to go on, and nothing that excuses
+destroying what C has.

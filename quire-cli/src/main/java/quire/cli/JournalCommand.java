@@ -1,6 +1,5 @@
 package quire.cli;
 
-import quire.http.ApiClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.http.ApiClient;
 import quire.http.ClusterReport;
 import quire.http.ClusterReport.Journal;
 import quire.model.AdminCommand;

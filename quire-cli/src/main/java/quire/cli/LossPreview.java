@@ -1,20 +1,20 @@
 package quire.cli;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import quire.broker.Holdings.Holding;
-import quire.http.CatalogReport;
-import quire.model.JournalRow;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.Reach;
 import quire.broker.BrokerStatus.ReplicaStatus;
+import quire.broker.Holdings.Holding;
 import quire.cli.JournalCommand.Details;
 import quire.cli.JournalCommand.Replica;
+import quire.http.CatalogReport;
+import quire.model.JournalRow;
 
 /** Says which of a journal's logs an accepted loss would keep, and what it would give up. */
 final class LossPreview {

@@ -1,7 +1,5 @@
 package quire.cli;
 
-import java.util.stream.Collectors;
-import quire.http.ApiClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,8 +11,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import quire.broker.Holdings;
 import quire.broker.Holdings.Holding;
+import quire.http.ApiClient;
 import quire.http.ApiException;
 import quire.http.CatalogReport;
 import quire.http.ClusterReport;

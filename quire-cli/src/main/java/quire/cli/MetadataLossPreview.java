@@ -1,10 +1,7 @@
 package quire.cli;
 
-import java.util.Collections;
-import java.util.TreeMap;
-import quire.cli.ControllerCommand.Voter;
-import quire.quorum.QuorumStatus;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,12 +10,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import quire.cli.ControllerCommand.Voter;
 import quire.http.ApiClient;
 import quire.http.CatalogReport;
 import quire.http.ClusterReport;
 import quire.model.Bookmark;
 import quire.model.Topic;
+import quire.quorum.QuorumStatus;
 
 /** Says which topics, tenants and offsets would be given up by going back to the controllers' metadata. */
 final class MetadataLossPreview {
@@ -45,8 +45,11 @@ final class MetadataLossPreview {
                 .toList();
         List<CatalogReport> logs = new ArrayList<>();
         for (Voter voter : leaders.isEmpty() ? voters : leaders) {
-            if (!(LossSurvey.ask(api, voter.address(), ApiClient::controllerCatalog).orElse(null) instanceof CatalogReport log)) {
-                return "Controller " + voter.node() + " hasn't said what it holds, so what would be given up can't be listed.";
+            if (!(LossSurvey.ask(api, voter.address(), ApiClient::controllerCatalog)
+                            .orElse(null)
+                    instanceof CatalogReport log)) {
+                return "Controller " + voter.node()
+                        + " hasn't said what it holds, so what would be given up can't be listed.";
             }
             logs.add(log);
         }
@@ -80,9 +83,12 @@ final class MetadataLossPreview {
         ofNode.tenants().stream().filter(name -> !keptTenants.remove(name)).forEach(forgottenTenants::add);
         keptTenants.forEach(name -> returning.add("tenant " + name));
         Set<Long> firstPartitions = new HashSet<>();
-        ofNode.topics().forEach(topic -> firstPartitions.add(topic.partitions().getFirst().id()));
+        ofNode.topics()
+                .forEach(topic ->
+                        firstPartitions.add(topic.partitions().getFirst().id()));
         kept.topics().stream()
-                .filter(topic -> !firstPartitions.contains(topic.partitions().getFirst().id()))
+                .filter(topic ->
+                        !firstPartitions.contains(topic.partitions().getFirst().id()))
                 .forEach(topic -> returning.add("topic " + topic.name()));
     }
 
@@ -113,7 +119,8 @@ final class MetadataLossPreview {
             return inForgottenJournals.isEmpty()
                     ? Optional.empty()
                     : Optional.of("%s was written in a forgotten journal: %s; %s."
-                            .formatted(name, String.join("; ", fate.clauses()), String.join("; ", inForgottenJournals)));
+                            .formatted(
+                                    name, String.join("; ", fate.clauses()), String.join("; ", inForgottenJournals)));
         }
         long number = Topic.numberOf(id);
         if (kept.unused().stream().noneMatch(range -> range.from() <= number && number < range.to())) {

@@ -21,7 +21,9 @@ record PartitionFate(long start, long end, List<String> givenUp) {
                 .sorted(Comparator.comparingLong(Holding::startOffset))
                 .toList();
         // Only an open piece knows whether anything came before the oldest survivor.
-        long start = first >= 0 || written.isEmpty() ? Math.max(first, 0) : written.getFirst().startOffset();
+        long start = first >= 0 || written.isEmpty()
+                ? Math.max(first, 0)
+                : written.getFirst().startOffset();
         long end = start;
         List<String> givenUp = new ArrayList<>();
         for (Holding piece : written) {

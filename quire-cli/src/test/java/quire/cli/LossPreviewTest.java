@@ -1,28 +1,28 @@
 package quire.cli;
 
-import java.util.Map;
-import java.util.TreeMap;
-import quire.broker.Holdings;
-import quire.broker.Holdings.Holding;
-import quire.http.CatalogReport;
-import quire.model.Bookmark;
-import quire.model.Lineage;
-import quire.model.OffsetRange;
-import quire.model.PieceIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.Reach;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.broker.BrokerStatus.Role;
+import quire.broker.Holdings;
+import quire.broker.Holdings.Holding;
 import quire.cli.JournalCommand.Details;
 import quire.cli.JournalCommand.Replica;
+import quire.http.CatalogReport;
 import quire.http.ClusterReport;
+import quire.model.Bookmark;
 import quire.model.Floor;
 import quire.model.JournalKind;
+import quire.model.Lineage;
+import quire.model.OffsetRange;
+import quire.model.PieceIds;
 
 class LossPreviewTest {
     private static final Floor COMMITTED = new Floor(1, 50);
@@ -70,7 +70,8 @@ class LossPreviewTest {
         var damaged = new Holding(7, 0, 0, 0, 50, 1, List.of(new OffsetRange(0, 20, 30)));
 
         assertThat(offsets(Map.of(2, List.of(damaged))))
-                .contains("SETS ASIDE offsets 0 to 19; LOSES offsets 20 to 29, which can't be read; keeps offsets 30 to 49");
+                .contains(
+                        "SETS ASIDE offsets 0 to 19; LOSES offsets 20 to 29, which can't be read; keeps offsets 30 to 49");
     }
 
     @Test
@@ -94,14 +95,16 @@ class LossPreviewTest {
         var deleted = topic("deleted", new CatalogReport.Partition(PieceIds.lowestOf(1), 7));
         var added = topic("bob.added", new CatalogReport.Partition(PieceIds.lowestOf(2), 7));
         var preview = new MetadataLossPreview(new CatalogReport(
-                new Bookmark(0, 1, 10), Map.of(),
+                new Bookmark(0, 1, 10),
+                Map.of(),
                 8,
                 List.of(orders, deleted),
                 List.of("alice", "carol"),
                 List.of(new Lineage.Skip(2, Long.MAX_VALUE))));
-        preview.compare(new CatalogReport(new Bookmark(0, 1, 5), Map.of(), 8, List.of(deleted), List.of("dave"), List.of()));
         preview.compare(
-                new CatalogReport(new Bookmark(0, 1, 20), Map.of(), 9, List.of(orders, added), List.of("alice", "bob"), List.of()));
+                new CatalogReport(new Bookmark(0, 1, 5), Map.of(), 8, List.of(deleted), List.of("dave"), List.of()));
+        preview.compare(new CatalogReport(
+                new Bookmark(0, 1, 20), Map.of(), 9, List.of(orders, added), List.of("alice", "bob"), List.of()));
         var held = List.of(
                 new Holding(7, 0, -1, 0, 10, 1, List.of()),
                 new Holding(8, 0, 0, 10, 20, 2, List.of()),

@@ -1,6 +1,5 @@
 package quire.storage;
 
-import java.util.List;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package quire.http;
 
-import quire.broker.Holdings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -11,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quire.broker.Holdings;
 import quire.model.Address;
 import quire.model.NodeInfo;
 

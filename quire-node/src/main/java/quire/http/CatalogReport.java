@@ -1,17 +1,17 @@
 package quire.http;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import quire.model.NodeInfo;
-import quire.broker.RecalledCatalog;
-import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import quire.broker.RecalledCatalog;
 import quire.model.Bookmark;
 import quire.model.CatalogImage;
 import quire.model.ClusterState;
 import quire.model.Lineage;
+import quire.model.NodeInfo;
 import quire.model.Route;
 import quire.model.Tenant;
 
@@ -24,7 +24,12 @@ import quire.model.Tenant;
  * @param unused the topic numbers that have never been given out, as far as a controller knows
  */
 public record CatalogReport(
-        Bookmark bookmark, Map<Integer, String> nodes, int journals, List<Topic> topics, List<String> tenants, List<Lineage.Skip> unused) {
+        Bookmark bookmark,
+        Map<Integer, String> nodes,
+        int journals,
+        List<Topic> topics,
+        List<String> tenants,
+        List<Lineage.Skip> unused) {
     public CatalogReport {
         topics = List.copyOf(topics);
     }

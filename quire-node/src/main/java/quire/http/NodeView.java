@@ -1,9 +1,6 @@
 package quire.http;
 
 import java.io.IOException;
-import quire.broker.Holdings;
-import quire.broker.RecalledCatalog;
-import quire.model.ClusterState;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -11,11 +8,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
+import quire.broker.Holdings;
+import quire.broker.RecalledCatalog;
 import quire.groups.limits.GroupStats;
 import quire.kafka.KafkaStats;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
 import quire.model.Catalog;
+import quire.model.ClusterState;
 import quire.model.Topic;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;

@@ -1,8 +1,5 @@
 package quire.node;
 
-import quire.broker.Holdings;
-import quire.broker.RecalledCatalog;
-import quire.model.ClusterState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
+import quire.broker.Holdings;
+import quire.broker.RecalledCatalog;
 import quire.broker.engine.Engine;
 import quire.controller.commit.Quorum;
 import quire.groups.Groups;
@@ -35,6 +34,7 @@ import quire.kafka.Progress;
 import quire.kafka.QuorumView;
 import quire.kafka.quota.Accounts;
 import quire.model.Address;
+import quire.model.ClusterState;
 import quire.quorum.QuorumStatus;
 import quire.security.Tls;
 import quire.security.TlsLibrary;

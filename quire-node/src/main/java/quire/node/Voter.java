@@ -1,8 +1,5 @@
 package quire.node;
 
-import quire.model.ChangeSet;
-import quire.quorum.StoredLog;
-import quire.model.ClusterState;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -22,11 +19,14 @@ import quire.controller.commit.Quorum;
 import quire.controller.history.IdFloors;
 import quire.controller.placement.PoolLayout;
 import quire.kafka.Progress;
+import quire.model.ChangeSet;
+import quire.model.ClusterState;
 import quire.model.Network;
 import quire.model.Ticks;
 import quire.quorum.QuorumConfig;
 import quire.quorum.QuorumStatus;
 import quire.quorum.RatisQuorum;
+import quire.quorum.StoredLog;
 import quire.security.Tls;
 
 /** Runs the controller on a node that is one: on a thread of its own, over the Ratis quorum. */

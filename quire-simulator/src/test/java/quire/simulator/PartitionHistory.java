@@ -273,7 +273,8 @@ final class PartitionHistory {
     void checkSurvival(long start, long end, boolean keepsItsStart) {
         if (end < nextOffset || (keepsItsStart && start > Math.max(startOffset, trimAskedFor))) {
             throw world.violation(
-                    "%s had offsets %d to %d, and has %d to %d", partition, startOffset, nextOffset - 1, start, end - 1);
+                    "%s had offsets %d to %d, and has %d to %d",
+                    partition, startOffset, nextOffset - 1, start, end - 1);
         }
     }
 

@@ -31,13 +31,15 @@ final class RestorePhase {
         rollBack = cluster.backUpControllers();
         knownJournals = cluster.topology().journals().size();
         cluster.partitions().stream().filter(SimulatedPartition::exists).forEach(each -> known.put(each, each.topic()));
-        victim = world.oneOf(cluster.nodes().stream().filter(node -> !node.isRetired()).toList());
+        victim = world.oneOf(
+                cluster.nodes().stream().filter(node -> !node.isRetired()).toList());
         oldDisk = victim.copyDisk();
     }
 
     /** For a cluster that has lived on since, and is whole again. */
     void restore() {
-        List<SimulatedPartition> live = cluster.partitions().stream().filter(SimulatedPartition::exists).toList();
+        List<SimulatedPartition> live =
+                cluster.partitions().stream().filter(SimulatedPartition::exists).toList();
         live.forEach(partition -> partition.claimants().forEach(node -> partition.produceVia(node, "last words")));
         world.runFor(world.between(1, 4 * (cluster.blueprint.networkMicros + cluster.blueprint.flushMicros)));
         List<SimulatedPartition> promised = live.stream()

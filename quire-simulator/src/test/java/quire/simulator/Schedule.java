@@ -106,7 +106,7 @@ final class Schedule {
         cluster.inspector.readPiecesLeftByLoss();
         fallSilent();
         cluster.inspector.audit();
-        if (world.chance(1.0)) {
+        if (world.chance(0.1)) {
             restoreControllers(nemesis, clients);
         }
     }

@@ -1,6 +1,5 @@
 package quire.simulator;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
@@ -43,8 +42,8 @@ final class WatchedStore implements Store {
             @Override
             public void applied(int journal, Entry entry) {
                 if (journal >= 0) {
- onApplied.accept(journal, entry);
-}
+                    onApplied.accept(journal, entry);
+                }
                 listener.applied(journal, entry);
             }
 

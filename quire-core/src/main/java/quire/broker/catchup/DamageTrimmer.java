@@ -81,7 +81,9 @@ public final class DamageTrimmer {
     private OffsetRange worthKeeping(OffsetRange damaged) {
         long id = damaged.partitionId();
         long from = CopySource.comingStarts(journal.replica()).getOrDefault(id, 0L);
-        long to = known.getOrDefault(damaged, Integer.MAX_VALUE) < journal.row().lossEpoch() ? damaged.from() : damaged.to();
+        long to = known.getOrDefault(damaged, Integer.MAX_VALUE) < journal.row().lossEpoch()
+                ? damaged.from()
+                : damaged.to();
         return new OffsetRange(id, Math.min(from, to), to);
     }
 

@@ -1,8 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.Holdings;
-import java.util.function.Supplier;
-import quire.broker.RecalledCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,13 +7,16 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.broker.Broker;
 import quire.broker.BrokerStatus;
 import quire.broker.EngineConfig;
+import quire.broker.Holdings;
 import quire.broker.Host;
 import quire.broker.LedJournal;
+import quire.broker.RecalledCatalog;
 import quire.broker.ServingState;
 import quire.broker.admission.InFlightWindow;
 import quire.broker.admission.ProducedBatch;

@@ -1,6 +1,5 @@
 package quire.broker.engine;
 
-import quire.broker.replica.GivenUpReplicas;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +10,7 @@ import quire.broker.ServingState;
 import quire.broker.capacity.SpaceNotices;
 import quire.broker.journal.HostedJournal;
 import quire.broker.metadata.RegistrationNotices;
+import quire.broker.replica.GivenUpReplicas;
 import quire.broker.status.MoveMonitor;
 import quire.broker.status.PreferredLeadershipWait;
 import quire.broker.status.Readiness;
@@ -103,8 +103,9 @@ final class NodeStatusTracker {
                                         notices.rejections().stream(),
                                         givenUp.journals().isEmpty()
                                                 ? Stream.empty()
-                                                : Stream.of("setting aside the messages that journals " + givenUp.journals()
-                                                        + " have given up, which takes free disk space")),
+                                                : Stream.of(
+                                                        "setting aside the messages that journals " + givenUp.journals()
+                                                                + " have given up, which takes free disk space")),
                                 Readiness.reasonsAgainst(
                                         state,
                                         topology.node(self),
@@ -113,7 +114,8 @@ final class NodeStatusTracker {
                                         leadershipWait.isUnderWay(topology))
                                         .stream())
                         .toList(),
-                Stream.concat(notices.duplicates().stream(), givenUp.warnings().stream()).toList(),
+                Stream.concat(notices.duplicates().stream(), givenUp.warnings().stream())
+                        .toList(),
                 space,
                 replicas,
                 telemetry.counters(),

@@ -1,6 +1,5 @@
 package quire.broker.journal;
 
-import quire.model.Absentee;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.Collection;
@@ -17,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.Broker;
 import quire.broker.replica.GivenUpReplicas;
 import quire.broker.scheduling.SendScheduler;
+import quire.model.Absentee;
 import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.Entry;
@@ -141,7 +141,8 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
                     && !hasFollowedSince
                     && away.goesFurther(end)
                     && givenUp.addTail(
-                            row.id(), end.epoch() == away.chosen().epoch() ? away.chosen().end() : 0)) {
+                            row.id(),
+                            end.epoch() == away.chosen().epoch() ? away.chosen().end() : 0)) {
                 leave(row.id());
             }
         }

@@ -1,14 +1,14 @@
 package quire.broker.metadata;
 
-import java.util.function.Supplier;
-import quire.broker.RecalledCatalog;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import quire.broker.EngineConfig;
 import quire.broker.Host;
+import quire.broker.RecalledCatalog;
 import quire.broker.link.NodeMessenger;
 import quire.broker.status.Telemetry;
 import quire.model.Bookmark;

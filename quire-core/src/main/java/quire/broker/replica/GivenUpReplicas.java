@@ -1,18 +1,18 @@
 package quire.broker.replica;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.Set;
-import quire.model.Entry;
-import quire.model.Payload;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.Entry;
 import quire.model.OffsetRange;
+import quire.model.Payload;
 import quire.partition.Partition;
 import quire.storage.Replica;
 import quire.storage.Store;
@@ -91,8 +91,9 @@ public final class GivenUpReplicas {
     public List<String> warnings() {
         return shelved.isEmpty()
                 ? List.of()
-                : List.of("keeps messages that a loss has given up, and that its disk refuses to read; see \"Messages that"
-                        + " were set aside\" in the runbook");
+                : List.of(
+                        "keeps messages that a loss has given up, and that its disk refuses to read; see \"Messages that"
+                                + " were set aside\" in the runbook");
     }
 
     public boolean contains(int journal) {
@@ -100,7 +101,8 @@ public final class GivenUpReplicas {
     }
 
     public List<Integer> journals() {
-        return Stream.concat(piecesLeft.keySet().stream(), tailsLeft.keySet().stream()).toList();
+        return Stream.concat(piecesLeft.keySet().stream(), tailsLeft.keySet().stream())
+                .toList();
     }
 
     /** Returns whether it has finished with one. */

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import quire.model.Payload;
-import quire.storage.Replica;
 import quire.model.Catalog;
 import quire.model.OffsetRange;
+import quire.model.Payload;
 import quire.model.Topic;
+import quire.storage.Replica;
 import quire.storage.Store;
 
 /** Whatever gives up intact messages after an accepted loss asks here first, and again until the answer is yes. */

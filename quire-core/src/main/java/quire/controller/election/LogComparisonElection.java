@@ -134,7 +134,8 @@ final class LogComparisonElection {
                     row.id(),
                     longest.from().node());
         }
-        // A longer log outside the set has all that the members have. If their disks are old, the rest was acknowledged.
+        // A longer log outside the set has all that the members have. If their disks are old, the rest was
+        // acknowledged.
         ReportedLog furthest = Collections.max(answers, BY_LENGTH);
         ReportedLog winner = BY_LENGTH.compare(furthest, longest) > 0 ? furthest : longest;
         return Optional.of(makeLeader(winner, withFindings(row, answers, winner)));

@@ -1,8 +1,5 @@
 package quire.storage.logstore;
 
-import quire.model.Batches;
-import org.jspecify.annotations.Nullable;
-import quire.storage.integrity.IndexRebuild;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -13,14 +10,17 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.model.OffsetRange;
 import quire.partition.Partition;
 import quire.storage.Replica;
 import quire.storage.disk.DiskFullException;
 import quire.storage.disk.ReservedSpaceDisk;
+import quire.storage.integrity.IndexRebuild;
 import quire.storage.log.StoreSnapshot;
 import quire.storage.reclaim.SpaceGauge;
 import quire.storage.replica.PartitionReader;
@@ -142,7 +142,8 @@ final class GivenUpFiles {
             return null;
         }
         double share = (double) (to - from) / (held.nextOffset() - held.startOffset());
-        return new Extent(new OffsetRange(held.id(), from, to), held.lastEpoch(), (long) (share * held.retainedBytes()));
+        return new Extent(
+                new OffsetRange(held.id(), from, to), held.lastEpoch(), (long) (share * held.retainedBytes()));
     }
 
     private boolean isDone(String name, boolean skipsDamage) {
@@ -265,9 +266,7 @@ final class GivenUpFiles {
             LOG.warn("Setting {} aside waits for offset {}, which can't be read", copy.partitionName, copy.offset);
         }
         boolean isEarly = nowMillis - copy.failingSinceMillis < PATIENCE_MILLIS && !(mayPass && copy.lacksUnread);
-        if (!copy.skipsDamage
-                || isEarly
-                || !(unreadable instanceof PartitionReader.Missing missing)) {
+        if (!copy.skipsDamage || isEarly || !(unreadable instanceof PartitionReader.Missing missing)) {
             return false;
         }
         long next = Math.max(copy.offset + 1, missing.range().to());

@@ -1,21 +1,21 @@
 package quire.storage.logstore;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import quire.storage.StoreConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.replica.GivenUpReplicas;
 import quire.broker.replica.Salvage;
 import quire.model.Catalog;
 import quire.model.OffsetRange;
 import quire.model.Ticks;
+import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;
 
 /** A replica that no other can mend is set aside without its damage, and must not take anything else for that. */
@@ -88,7 +88,8 @@ class SettingAsideTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 60 * MINUTE})
     void whatItHoldsIsSetAsideWheneverItCanBeReadThoughTheNodeRestarts(long restartAfter) throws IOException {
-        var written = journal.history().read(new OffsetRange(0, 0, journal.history().state().nextOffset(0)));
+        var written = journal.history()
+                .read(new OffsetRange(0, 0, journal.history().state().nextOffset(0)));
         breakSector(3000);
         GivenUpReplicas before = giveUpAndRun(0);
         workload.store().replica(0);
