@@ -47,7 +47,7 @@ final class RestorePhase {
                 .filter(each -> each.pieces.journals().stream().allMatch(journal -> journal < knownJournals))
                 .toList();
         List<SimulatedPartition> unlimited = promised.stream()
-                .filter(each -> hasNoLimits(known.get(each)) && hasNoLimits(each.topic()))
+                .filter(each -> known.get(each) instanceof Topic then && hasNoLimits(then) && hasNoLimits(each.topic()))
                 .toList();
 
         world.note(() -> "PHASE the controllers are restored, and " + victim + " has a bad disk");
