@@ -48,6 +48,7 @@ public final class GuardedPort implements AutoCloseable {
     private final Places<Stranger> silent;
     private final Places<Stranger> loggingIn;
     private final FairWorkers workers;
+    private final ConnectionLimit limit;
     private final Listeners listeners = new Listeners();
 
     /**
@@ -67,6 +68,7 @@ public final class GuardedPort implements AutoCloseable {
         String name = kind.name().toLowerCase(Locale.ROOT);
         silent = new Places<>(kind.places());
         loggingIn = new Places<>(kind.places());
+        limit = new ConnectionLimit(kind.mostConnections());
         workers = new FairWorkers("logins-" + name, kind.workerThreads());
         accepting = tls == null ? serving : newLoop("accept-" + name);
         ServerBootstrap bootstrap = new ServerBootstrap()
@@ -98,7 +100,7 @@ public final class GuardedPort implements AutoCloseable {
     }
 
     private void accept(SocketChannel channel) {
-        if (!service.isOpen() || channel.remoteAddress() == null) {
+        if (!service.isOpen() || channel.remoteAddress() == null || !limit.admits(channel)) {
             channel.close();
             return;
         }

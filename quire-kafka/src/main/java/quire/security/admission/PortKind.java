@@ -19,6 +19,9 @@ public enum PortKind {
     /** A port has four sets of places, so the client port's take an eighth of the limit, and all ports' under a quarter. */
     private static final int DESCRIPTORS_PER_PLACE = 32;
 
+    /** For the store's files, the links to other nodes and the libraries. The other three ports' strangers come on top. */
+    private static final int OWN_DESCRIPTORS = 1024;
+
     private static final int HEAP_BYTES_PER_PLACE = 512 << 10;
 
     @SuppressWarnings("ImmutableEnumChecker") // Method references have no state.
@@ -36,12 +39,21 @@ public enum PortKind {
         return this == PEERS || this == QUORUM;
     }
 
-    int places() {
-        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+    private static long descriptors() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Long.MAX_VALUE;
+    }
+
+    /** Clients leave some descriptors to the rest of the node, which has to stop if its store can't open a file. */
+    long mostConnections() {
+        long others = OWN_DESCRIPTORS + 3L * 4 * PEERS.places();
+        return this == CLIENTS ? Math.max(descriptors() / 4, descriptors() - others) : Long.MAX_VALUE;
+    }
+
+    int places() {
         long affordable = Math.min(
-                descriptors / DESCRIPTORS_PER_PLACE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PLACE);
+                descriptors() / DESCRIPTORS_PER_PLACE, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PLACE);
         return Math.clamp(affordable, LEAST_PLACES, MOST_PLACES) / (this == CLIENTS ? 1 : 4);
     }
 
