@@ -35,8 +35,8 @@ class OpenFilesLimitTest {
         NodeProcess node = cluster.node(1);
         List<Socket> served = new ArrayList<>();
         try {
-            for (int i = 0; i < LIMIT; i++) {
-                call(node, served);
+            while (call(node, served)) {
+                assertThat(served).hasSizeLessThan(LIMIT - FOR_THE_STORE);
             }
 
             assertThat(served).hasSizeGreaterThan(LIMIT / 5);
