@@ -19,7 +19,10 @@ public interface Store {
      */
     List<String> withheldFor();
 
-    /** Says that other replicas have all that it can't read, so that it may soon go on as a disk that has lost something. */
+    /**
+     * Says that other replicas have all that it can't read, so that it may go on as a disk that has lost something. That holds for a
+     * second at most, so repeat it for as long as it is true.
+     */
     void giveUpUnreadable();
 
     /** The cluster that this disk belongs to, or 0 if it has joined none yet. */

@@ -27,7 +27,8 @@ class OpenFilesLimitTest {
 
     private Placement underALimit(int id) {
         List<String> wrapper = List.of("sh", "-c", "ulimit -n " + LIMIT + " && exec \"$@\"", "sh");
-        return new Placement("127.0.0.1", cluster.sparePort(), cluster.directory().resolve("node-" + id), wrapper);
+        return new Placement(
+                "127.0.0.1", cluster.sparePort(), cluster.directory().resolve("node-" + id), wrapper);
     }
 
     @Test
@@ -57,7 +58,7 @@ class OpenFilesLimitTest {
         Socket socket = new Socket(node.host(), node.port());
         socket.setSoTimeout(60_000);
         try {
-            
+
             socket.getOutputStream().write(new byte[] {0, 0, 0, 10, 0, 18, 0, 0, 0, 0, 0, 1, -1, -1});
             if (socket.getInputStream().read() >= 0) {
                 return served.add(socket);

@@ -7,6 +7,7 @@ import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Network;
+import quire.model.NodeInfo;
 import quire.protocol.ControlMessage.Knock;
 
 /**
@@ -38,7 +39,10 @@ final class OtherCopies {
 
     /** Asks the leaders that have yet to answer. */
     boolean areConfirmed() {
-        if (cluster.version() < Math.max(1, freshVersion)) {
+        // While its last incarnation counts as running, a leader may yet resign in its favour, and leave the in-sync
+        // set.
+        boolean mayBeElected = cluster.topology().node(self) instanceof NodeInfo own && own.isRunning();
+        if (cluster.version() < Math.max(1, freshVersion) || mayBeElected) {
             return false;
         }
         List<JournalRow> unconfirmed = cluster.topology().journals().stream()

@@ -61,6 +61,7 @@ final class Withholding {
         isTrying = true;
         tryAtMillis = nowMillis + RETRY_MILLIS;
         boolean isLastTry = ++tries >= LEAST_TRIES && mayGiveUp;
+        mayGiveUp = false;
         tasks.inBackground(() -> {
             if (unreadable.canAllBeRead()) {
                 throw new IOException(unreadable + " could not be read at the start, but now can, and nothing is lost");

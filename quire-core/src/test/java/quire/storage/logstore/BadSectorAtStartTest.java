@@ -109,9 +109,9 @@ class BadSectorAtStartTest {
             SimulatedDisk disk = fresh.disk().copy();
             disk.breakSector(fresh.files(".log").getFirst(), 1400);
             var withheld = new RunningStore(disk, rareCheckpoints, fresh.random);
-            withheld.store.giveUpUnreadable();
             disk.failAfter(allowedChanges);
             while (withheld.failures.isEmpty() && !withheld.store.withheldFor().isEmpty()) {
+                withheld.store.giveUpUnreadable();
                 withheld.runFor(100);
             }
 
