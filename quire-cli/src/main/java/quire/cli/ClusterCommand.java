@@ -45,6 +45,12 @@ final class ClusterCommand {
                 description = "Use TLS and logins. Makes development certificates and an operator's login.")
         boolean secure;
 
+        @Option(
+                names = "--front-door",
+                description =
+                        "Put HAProxy before the nodes, so that clients with default settings soon leave a frozen one. Node N is then at P + 10000 + N.")
+        boolean frontDoor;
+
         @Option(names = "--nodes", paramLabel = "N", description = "Default: 3, which is the least.")
         @Nullable
         Integer nodes;
@@ -75,7 +81,10 @@ final class ClusterCommand {
 
         @Override
         public Integer call() throws IOException {
-            LocalLayout layout = secure ? new LocalSecurity(layout()).setUp() : layout();
+            LocalLayout plain = frontDoor ? new LocalFrontDoor(layout()).setUp() : layout();
+            LocalLayout layout = secure ? new LocalSecurity(plain).setUp() : plain;
+            var door = new LocalFrontDoor(layout);
+            door.checkMachine();
             var security = new LocalSecurity(layout);
             System.err.println("Starting " + layout.nodes() + " nodes in " + folder.dir + " ...");
             List<Running> running = LocalCluster.start(layout).nodes().stream()
@@ -85,12 +94,13 @@ final class ClusterCommand {
                             node.pid(),
                             layout.log(node.id()).toString()))
                     .toList();
+            door.start();
             var started = new Started(
-                    layout.bootstrap(),
+                    door.bootstrap(),
                     security.access().urlOf(layout.address(1)),
                     Objects.toString(security.clientConfig(), null),
                     running);
-            String instructions = security.instructions();
+            String instructions = door.instructions() + security.instructions();
             output.print(
                     started,
                     () -> "Bootstrap: " + started.bootstrap() + "\nConsole:   " + started.console() + instructions);

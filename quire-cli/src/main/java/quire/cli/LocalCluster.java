@@ -145,15 +145,17 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Stops all the nodes at once, with SIGTERM. Their data stays. */
+    /** Stops all the nodes at once, with SIGTERM, and the front door if there is one. Their data stays. */
     public void stop() {
+        new LocalFrontDoor(layout).stop();
         nodes.forEach(LocalNode::askToStop);
         nodes.forEach(LocalNode::awaitStop);
     }
 
-    /** Kills all the nodes. Their data stays. */
+    /** Kills all the nodes, and the front door. Their data stays. */
     @Override
     public void close() {
+        new LocalFrontDoor(layout).stop();
         nodes.forEach(LocalNode::sendKill);
         nodes.forEach(LocalNode::kill);
     }

@@ -178,7 +178,7 @@ public final class LocalNode {
                 .filter(handle -> handle.info().commandLine().orElse("").contains(ours));
     }
 
-    private static String read(Path file) {
+    static String read(Path file) {
         try {
             return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
         } catch (NoSuchFileException e) {

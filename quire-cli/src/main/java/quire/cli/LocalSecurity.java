@@ -62,10 +62,14 @@ record LocalSecurity(LocalLayout layout) {
             return "";
         }
         return "\n\nThe operator's login, for Java clients and `quire --client-config`, is in %s:\n\n%s\nFor kcat: kcat -F %s -b %s -L"
-                .formatted(javaConfig(), Files.readString(javaConfig()), kcatConfig(), layout.bootstrap());
+                .formatted(
+                        javaConfig(),
+                        Files.readString(javaConfig()),
+                        kcatConfig(),
+                        new LocalFrontDoor(layout).bootstrap());
     }
 
-    private boolean isOn() {
+    boolean isOn() {
         return "scram".equals(layout.settings().get(Settings.AUTH.key()));
     }
 

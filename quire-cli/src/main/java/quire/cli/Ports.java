@@ -27,13 +27,21 @@ final class Ports {
 
     private static Optional<String> obstacle(Address node) {
         for (int port = node.port(); port <= node.httpPort(); port++) {
-            try (var probe = new Socket()) {
-                probe.setReuseAddress(true);
-                probe.bind(new InetSocketAddress(node.host(), port));
-            } catch (IOException e) {
-                return Optional.of(node.host() + " port " + port + ": " + e.getMessage());
+            Optional<String> obstacle = obstacle(node.host(), port);
+            if (obstacle.isPresent()) {
+                return obstacle;
             }
         }
         return Optional.empty();
+    }
+
+    static Optional<String> obstacle(String host, int port) {
+        try (var probe = new Socket()) {
+            probe.setReuseAddress(true);
+            probe.bind(new InetSocketAddress(host, port));
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(host + " port " + port + ": " + e.getMessage());
+        }
     }
 }

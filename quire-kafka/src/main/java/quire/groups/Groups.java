@@ -20,6 +20,7 @@ import quire.groups.coordinator.Shards;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
+import quire.kafka.FrontDoor;
 import quire.kafka.Progress;
 import quire.model.ByteReader;
 
@@ -32,7 +33,12 @@ public final class Groups implements AutoCloseable {
     private final Coordinator coordinator;
     private final List<ApiHandler> handlers;
 
-    private Groups(Broker broker, Duration expiryCheckInterval, long memoryBytes, LongSupplier nanoClock) {
+    private Groups(
+            Broker broker,
+            FrontDoor frontDoor,
+            Duration expiryCheckInterval,
+            long memoryBytes,
+            LongSupplier nanoClock) {
         memory = new GroupMemory(
                 broker.cluster().catalog().tenants(), memoryBytes, () -> Shards.nodesStoodInFor(broker));
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
@@ -44,7 +50,7 @@ public final class Groups implements AutoCloseable {
                         coordinator.worker()));
         handlers = Stream.of(
                         List.of(
-                                new FindCoordinatorApi(broker).handler(),
+                                new FindCoordinatorApi(broker, frontDoor).handler(),
                                 new OffsetCommitApi(broker, coordinator).handler(),
                                 new OffsetFetchApi(broker, coordinator, lostOffsets).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
@@ -59,7 +65,11 @@ public final class Groups implements AutoCloseable {
     }
 
     public static Groups start(Broker broker) {
-        return start(broker, EXPIRY_CHECK_INTERVAL, MEMORY_BYTES);
+        return start(broker, FrontDoor.NONE);
+    }
+
+    public static Groups start(Broker broker, FrontDoor frontDoor) {
+        return new Groups(broker, frontDoor, EXPIRY_CHECK_INTERVAL, MEMORY_BYTES, System::nanoTime).started();
     }
 
     static Groups start(Broker broker, Duration expiryCheckInterval, long memoryBytes) {
@@ -67,9 +77,12 @@ public final class Groups implements AutoCloseable {
     }
 
     static Groups start(Broker broker, Duration expiryCheckInterval, long memoryBytes, LongSupplier nanoClock) {
-        Groups groups = new Groups(broker, expiryCheckInterval, memoryBytes, nanoClock);
-        groups.coordinator.start();
-        return groups;
+        return new Groups(broker, FrontDoor.NONE, expiryCheckInterval, memoryBytes, nanoClock).started();
+    }
+
+    private Groups started() {
+        coordinator.start();
+        return this;
     }
 
     public List<ApiHandler> handlers() {

@@ -4,7 +4,13 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /** The front end's settings. */
-public record KafkaConfig(String bindHost, int port, Loops loops, NewTopics newTopics, Limits limits) {
+public record KafkaConfig(
+        String bindHost, int port, Loops loops, NewTopics newTopics, Limits limits, FrontDoor frontDoor) {
+    /** Without a front door. */
+    public KafkaConfig(String bindHost, int port, Loops loops, NewTopics newTopics, Limits limits) {
+        this(bindHost, port, loops, newTopics, limits, FrontDoor.NONE);
+    }
+
     /** @param restNanos how long a busy event loop rests between turns just now */
     public record Loops(int count, LongSupplier restNanos) {
         /** @param wanted 0 to go by the machine's cores */

@@ -56,7 +56,7 @@ public final class KafkaServer implements AutoCloseable {
             @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
-        Directory directory = new Directory(broker);
+        Directory directory = new Directory(broker, config.frontDoor());
         Accounts accounts = new Accounts(broker, port.loops().getFirst().background());
         TopicAdmin topics = new TopicAdmin(directory, config);
         FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().memoryBytes());

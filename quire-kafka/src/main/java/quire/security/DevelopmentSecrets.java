@@ -9,6 +9,8 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Fills a security folder for nodes on this machine. The JDK can sign certificates only through its keytool. */
 public final class DevelopmentSecrets {
@@ -17,8 +19,9 @@ public final class DevelopmentSecrets {
 
     private DevelopmentSecrets() {}
 
-    /** Makes an authority and one certificate for localhost, and throws the authority's key away. */
-    public static void makeCertificates(Path folder) throws IOException {
+    /** Makes an authority and one certificate for localhost and these addresses, and throws the authority's key away. */
+    public static void makeCertificates(Path folder, String... addresses) throws IOException {
+        String more = Stream.of(addresses).map(address -> ",ip:" + address).collect(Collectors.joining());
         Files.createDirectories(folder);
         Path scratch = Files.createTempDirectory("quire-keys");
         Path file = scratch.resolve("keys.p12");
@@ -26,7 +29,8 @@ public final class DevelopmentSecrets {
             generate(file, "-alias ca -dname CN=quire-development-authority -ext bc:c -ext ku:c=keyCertSign");
             generate(
                     file,
-                    "-alias node -signer ca -dname CN=quire-node -ext san=dns:localhost,ip:127.0.0.1 -ext eku=serverAuth,clientAuth");
+                    "-alias node -signer ca -dname CN=quire-node -ext eku=serverAuth,clientAuth -ext san=dns:localhost,ip:127.0.0.1"
+                            + more);
             KeyStore store = KeyStore.getInstance(file.toFile(), STORE_PASSWORD.toCharArray());
             byte[] key = store.getKey("node", STORE_PASSWORD.toCharArray()).getEncoded();
             Secrets.writePrivately(folder.resolve(Secrets.NODE_KEY), Pem.encode("PRIVATE KEY", key));

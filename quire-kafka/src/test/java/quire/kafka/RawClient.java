@@ -33,8 +33,20 @@ final class RawClient implements AutoCloseable {
     }
 
     RawClient(int port, SocketFactory sockets) {
+        this(connect(port, sockets));
+    }
+
+    private static Socket connect(int port, SocketFactory sockets) {
         try {
-            socket = sockets.createSocket("127.0.0.1", port);
+            return sockets.createSocket("127.0.0.1", port);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    RawClient(Socket socket) {
+        this.socket = socket;
+        try {
             socket.setTcpNoDelay(true);
             socket.setSoTimeout((int) TestServer.PATIENCE.toMillis());
         } catch (IOException e) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -48,7 +49,7 @@ final class SecureServer implements AutoCloseable {
     final int port = TestServer.freePort();
     final InMemoryBroker broker = new InMemoryBroker(port);
     final KafkaServer server;
-    private final Groups groups = Groups.start(broker);
+    private final Groups groups;
     private final Tls tls;
 
     SecureServer() throws IOException {
@@ -61,9 +62,20 @@ final class SecureServer implements AutoCloseable {
     }
 
     SecureServer(Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library) throws IOException {
+        this(limits, groupHandlers, library, FrontDoor.NONE);
+    }
+
+    SecureServer(FrontDoor frontDoor) throws IOException {
+        this(Limits.USUAL, null, TlsLibrary.BORINGSSL, frontDoor);
+    }
+
+    private SecureServer(
+            Limits limits, @Nullable List<ApiHandler> groupHandlers, TlsLibrary library, FrontDoor frontDoor)
+            throws IOException {
+        groups = Groups.start(broker, frontDoor);
         tls = Tls.watch(FOLDER, "127.0.0.1", library);
         server = KafkaServer.start(
-                TestServer.config(port, new NewTopics(true, 1), limits),
+                TestServer.config(port, new NewTopics(true, 1), limits, frontDoor),
                 broker,
                 () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                 groupHandlers == null ? groups.handlers() : groupHandlers,
@@ -92,6 +104,17 @@ final class SecureServer implements AutoCloseable {
     /** A client that hasn't logged in. */
     RawClient connect() {
         return new RawClient(port, tls.nodeSockets());
+    }
+
+    /** The same, with these bytes in the clear before its handshake. */
+    RawClient connectAfter(byte[] preamble) {
+        try {
+            var socket = new Socket("127.0.0.1", port);
+            socket.getOutputStream().write(preamble);
+            return new RawClient(tls.nodeSockets().createSocket(socket, "127.0.0.1", port, true));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     RawClient connectAs(String login) {

@@ -45,10 +45,18 @@ final class TestServer implements AutoCloseable {
         this(ON_REQUEST, new Limits(Limits.USUAL.memoryBytes(), idleTimeout, stallTimeout));
     }
 
+    TestServer(FrontDoor frontDoor) {
+        this(frontDoor, ON_REQUEST, Limits.USUAL);
+    }
+
     private TestServer(NewTopics newTopics, Limits limits, ApiHandler... handlers) {
+        this(FrontDoor.NONE, newTopics, limits, handlers);
+    }
+
+    private TestServer(FrontDoor frontDoor, NewTopics newTopics, Limits limits, ApiHandler... handlers) {
         try {
             server = KafkaServer.start(
-                    config(port, newTopics, limits),
+                    config(port, newTopics, limits, frontDoor),
                     broker,
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                     List.of(handlers),
@@ -59,7 +67,11 @@ final class TestServer implements AutoCloseable {
     }
 
     static KafkaConfig config(int port, NewTopics newTopics, Limits limits) {
-        return new KafkaConfig("127.0.0.1", port, Loops.of(1, () -> 0), newTopics, limits);
+        return config(port, newTopics, limits, FrontDoor.NONE);
+    }
+
+    static KafkaConfig config(int port, NewTopics newTopics, Limits limits, FrontDoor frontDoor) {
+        return new KafkaConfig("127.0.0.1", port, Loops.of(1, () -> 0), newTopics, limits, frontDoor);
     }
 
     static int freePort() {

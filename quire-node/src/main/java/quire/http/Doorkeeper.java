@@ -25,7 +25,7 @@ import quire.security.admission.Stranger;
 
 /** Lets anybody ask about health. On a secure node, all else takes an operator's password, except that other nodes may ask for this one's reports. */
 final class Doorkeeper {
-    private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/ready");
+    private static final Set<String> OPEN_PATHS = Set.of("/health/live", "/health/serving", "/health/ready");
     private static final Set<String> FOR_NODES = Set.of("/api/node", "/api/node/pieces");
     private static final String BASIC = "Basic ";
 
@@ -38,13 +38,15 @@ final class Doorkeeper {
 
     private final NodeView node;
     private final HostCheck hosts;
+    private final Set<InetAddress> frontDoors;
     private final Consumer<Channel> onKnown;
     private final @Nullable Logins logins;
 
     /** @param onKnown told, on the connection's loop, of each caller that has proved who it is or needn't */
-    Doorkeeper(NodeView node, HostCheck hosts, Consumer<Channel> onKnown) {
+    Doorkeeper(NodeView node, HostCheck hosts, Set<InetAddress> frontDoors, Consumer<Channel> onKnown) {
         this.node = node;
         this.hosts = hosts;
+        this.frontDoors = frontDoors;
         this.onKnown = onKnown;
         Tls tls = node.tls();
         this.logins = tls == null
@@ -56,6 +58,10 @@ final class Doorkeeper {
     CompletableFuture<Pass> check(Channel channel, String path, HttpHeaders headers) {
         InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
         if (OPEN_PATHS.contains(path)) {
+            // Or its checks would wait among strangers', and a flood of those could have it reset this node's clients.
+            if (frontDoors.contains(from)) {
+                onKnown.accept(channel);
+            }
             return completedFuture(new Pass("anonymous", from, null));
         }
         hosts.require(headers.get(HttpHeaderNames.HOST, ""));

@@ -11,11 +11,13 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import quire.security.admission.GuardedPort;
 import quire.security.admission.PortKind;
@@ -36,9 +38,10 @@ public final class HttpServer implements AutoCloseable {
      * @param names besides addresses and localhost, what callers may call this node
      * @throws IOException with a one-line message, if the port can't be had
      */
-    public HttpServer(String bindHost, int number, Collection<String> names, NodeView node) throws IOException {
+    public HttpServer(String bindHost, int number, Collection<String> names, Set<InetAddress> frontDoors, NodeView node)
+            throws IOException {
         var routes = new Routes(node);
-        var doorkeeper = new Doorkeeper(node, new HostCheck(names, node.tls()), this::recognise);
+        var doorkeeper = new Doorkeeper(node, new HostCheck(names, node.tls()), frontDoors, this::recognise);
         try {
             port = new GuardedPort(
                     PortKind.HTTP,

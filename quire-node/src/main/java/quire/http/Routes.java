@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import quire.broker.ServingState;
 import quire.model.AdminCommand;
 import quire.model.NodeInfo;
 
@@ -29,6 +30,8 @@ final class Routes {
     CompletableFuture<Response> answer(Request request) {
         return switch (request.method() + " " + request.path()) {
             case "GET /health/live" -> health.report().thenApply(_ -> Response.text(Response.OK, "live"));
+            case "GET /health/serving" ->
+                health.report().thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
             case "GET /api/node" -> slowly(() -> Response.json(report()));
@@ -76,6 +79,13 @@ final class Routes {
         }
         return CompletableFuture.supplyAsync(work, Thread::startVirtualThread)
                 .whenComplete((_, _) -> slowRequests.release());
+    }
+
+    /** A front door resets the clients of a node that fails this, so it fails only if the node turns them away itself. */
+    static Response serving(ServingState state) {
+        return state.admitsClients()
+                ? Response.text(Response.OK, "serving")
+                : Response.text(ApiException.UNAVAILABLE, state.name().toLowerCase(Locale.ROOT));
     }
 
     private static Response readiness(NodeReport report) {

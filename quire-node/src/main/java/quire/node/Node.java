@@ -74,12 +74,17 @@ public final class Node implements NodeView {
         FoundFiles.flush(config.data());
         this.host = new EngineHost(config, tls, fuse);
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
-        this.groups = Groups.start(host.broker());
+        this.groups = Groups.start(host.broker(), config.frontDoor());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
         this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
         this.usageCopies = new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis);
-        this.http = new HttpServer(config.bindHost(), config.address().httpPort(), config.httpNames(), this);
+        this.http = new HttpServer(
+                config.bindHost(),
+                config.address().httpPort(),
+                config.httpNames(),
+                config.frontDoor().proxies(),
+                this);
         usage.start();
         usageCopies.start();
         host.start(voter);
@@ -112,7 +117,8 @@ public final class Node implements NodeView {
                 KafkaConfig.Loops.of(settings.get(Settings.CLIENT_THREADS), host.pace()),
                 new KafkaConfig.NewTopics(
                         settings.get(Settings.TOPICS_AUTO_CREATE), settings.get(Settings.TOPICS_DEFAULT_PARTITIONS)),
-                KafkaConfig.Limits.USUAL);
+                KafkaConfig.Limits.USUAL,
+                config.frontDoor());
     }
 
     /** @throws IOException with a one-line message; the caller should then end the process */

@@ -11,7 +11,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import quire.kafka.FrontDoor;
 import quire.model.Address;
 import quire.quorum.Founders;
 
@@ -24,6 +26,7 @@ import quire.quorum.Founders;
 public record NodeConfig(
         int id, Path data, Address address, SortedMap<Integer, Address> controllers, Settings settings) {
     private static final Pattern CONTROLLER = Pattern.compile("(\\d{1,9})@(.+):(\\d{1,5})");
+    private static final Pattern HOST_AND_PORT = Pattern.compile("(\\S+):(\\d{1,5})");
     private static final int HIGHEST_PORT = 65_535;
 
     public NodeConfig {
@@ -57,6 +60,7 @@ public record NodeConfig(
                 settings.get(Settings.AUTH).equals("scram")
                         != settings.get(Settings.SECURITY_DIR).isEmpty(),
                 "auth=scram and security.dir must be set together");
+        frontDoor(id, settings);
     }
 
     /** Reads {@code ID@HOST:PORT,...}. */
@@ -80,6 +84,37 @@ public record NodeConfig(
         }
         // Without auth, a look-up that fails this time must not open every interface.
         return settings.get(Settings.AUTH).isEmpty() || isLoopback(address.host()) ? address.host() : "0.0.0.0";
+    }
+
+    FrontDoor frontDoor() {
+        return frontDoor(id, settings);
+    }
+
+    private static FrontDoor frontDoor(int id, Settings settings) {
+        Set<InetAddress> proxies = Stream.of(
+                        settings.get(Settings.FRONT_DOOR_PROXIES).split(","))
+                .filter(item -> !item.isBlank())
+                .map(NodeConfig::parseProxy)
+                .collect(Collectors.toSet());
+        String door = settings.get(Settings.FRONT_DOOR);
+        if (door.isEmpty()) {
+            return new FrontDoor(null, proxies);
+        }
+        Matcher parts = HOST_AND_PORT.matcher(door);
+        require(parts.matches(), "front.door takes HOST:PORT, not '" + door + "'");
+        var base = new Address(parts.group(1), Integer.parseInt(parts.group(2)));
+        require(id <= HIGHEST_PORT - base.port(), "front.door's port plus --id must not exceed " + HIGHEST_PORT);
+        require(!proxies.isEmpty(), "front.door needs front.door.proxies, or all clients would seem to be one");
+        return new FrontDoor(base, proxies);
+    }
+
+    /** No names, since whoever could change what one resolves to could then pass for any client. */
+    private static InetAddress parseProxy(String text) {
+        try {
+            return InetAddress.ofLiteral(text.strip());
+        } catch (IllegalArgumentException e) {
+            throw new InvalidConfigException("front.door.proxies takes IP addresses, not '" + text + "'");
+        }
     }
 
     boolean isOpenToTheNetwork() {

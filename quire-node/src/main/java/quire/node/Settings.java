@@ -53,6 +53,18 @@ public final class Settings {
             "More names, with commas between them, by which the HTTP port may be reached, such as a load balancer's."
                     + " Addresses, localhost, `--host` and the names in the node's certificates always work."));
 
+    public static final Setting<String> FRONT_DOOR = define(Setting.text(
+            "front.door",
+            "",
+            "`HOST:PORT` of a [front door](runbook.md#the-front-door). Clients are told that node N is at HOST, on port"
+                    + " PORT + N, instead of at its own address. It needs `front.door.proxies`."));
+
+    public static final Setting<String> FRONT_DOOR_PROXIES = define(Setting.text(
+            "front.door.proxies",
+            "",
+            "The IP addresses, with commas between them, from which front doors connect. On the client port they must"
+                    + " begin with a PROXY header, which is believed. Nobody else may send one."));
+
     public static final Setting<String> RACK = define(Setting.text(
             "rack", "", "The node's rack or zone. A journal's replicas go to different racks where they can."));
 

@@ -60,6 +60,18 @@ class NodeConfigTest {
                 .hasMessageContaining("comma");
     }
 
+    @Test
+    void aFrontDoorThatCouldNotWorkSafelyIsRefused() {
+        Map.of(
+                        Map.of("front.door", "door:19000"), "needs front.door.proxies",
+                        Map.of("front.door", "door", "front.door.proxies", "10.0.0.1"), "HOST:PORT",
+                        Map.of("front.door", "door:65535", "front.door.proxies", "10.0.0.1"), "plus --id",
+                        Map.of("front.door.proxies", "10.0.0.1,localhost"), "IP addresses")
+                .forEach((settings, complaint) -> assertThatThrownBy(() -> config("127.0.0.1", THREE, settings))
+                        .isInstanceOf(InvalidConfigException.class)
+                        .hasMessageContaining(complaint));
+    }
+
     private static NodeConfig config(String host, String controllers, Map<String, String> settings) {
         return new NodeConfig(
                 1,

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** One node of a {@link TestCluster}, through all its restarts. */
@@ -22,16 +23,14 @@ public final class NodeProcess {
     private static final Duration READY_LIMIT = Duration.ofMinutes(2);
     private static final Duration EXIT_LIMIT = Duration.ofSeconds(30);
     private static final int HTTP_PORT_OFFSET = 3;
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(2))
-            .build();
+    private static final HttpClient HTTP = httpClient().build();
 
     private final int id;
     private final Placement placement;
     private final Supplier<List<String>> options;
     private final String javaOptions;
     private final Path log;
+    private volatile HttpClient http = HTTP;
     private volatile int port;
     private volatile @Nullable Process process;
 
@@ -42,6 +41,14 @@ public final class NodeProcess {
         this.log = log;
         this.options = options;
         this.port = placement.port();
+    }
+
+    private static HttpClient.Builder httpClient() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(2));
+    }
+
+    void askOverTls(SSLContext trust) {
+        http = httpClient().sslContext(trust).build();
     }
 
     private List<String> command() {
@@ -171,11 +178,11 @@ public final class NodeProcess {
 
     /** Asks the node's HTTP port. */
     public HttpResponse<String> get(String path) {
-        var request = HttpRequest.newBuilder(URI.create("http://" + httpAddress() + path))
+        var request = HttpRequest.newBuilder(URI.create((http == HTTP ? "http://" : "https://") + httpAddress() + path))
                 .timeout(Duration.ofSeconds(5))
                 .build();
         try {
-            return HTTP.send(request, HttpResponse.BodyHandlers.ofString());
+            return http.send(request, HttpResponse.BodyHandlers.ofString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (InterruptedException e) {

@@ -33,9 +33,14 @@ public final class SecureCluster implements AutoCloseable {
 
     /** @param settings each as {@code key=value} */
     public SecureCluster(Path dir, String... settings) {
+        this(dir, List.of(), settings);
+    }
+
+    public SecureCluster(Path dir, List<String> options, String... settings) {
         this.dir = dir;
         List<String> up = new ArrayList<>(
                 List.of("cluster", "up", "--secure", "--dir", dir.toString(), "--port", "" + ports.first()));
+        up.addAll(options);
         for (String setting : settings) {
             up.addAll(List.of("--set", setting));
         }

@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
@@ -45,6 +46,7 @@ public final class TestCluster
     private String javaOptions = "-Xmx512m";
     private IntFunction<Placement> placements = this::onLoopback;
     private @Nullable Path directory;
+    private @Nullable SSLContext trust;
     private @Nullable Admin admin;
     private boolean sharedByClass;
     private boolean keepLogs;
@@ -70,6 +72,12 @@ public final class TestCluster
 
     public TestCluster javaOptions(String options) {
         javaOptions = options;
+        return this;
+    }
+
+    /** For the health checks of nodes that are set to use TLS. */
+    public TestCluster trusting(SSLContext authorities) {
+        trust = authorities;
         return this;
     }
 
@@ -286,6 +294,9 @@ public final class TestCluster
         int id = nodes.size() + 1;
         nodes.add(new NodeProcess(
                 id, placement, this::nodeOptions, javaOptions, directory().resolve("node-" + id + ".log")));
+        if (trust != null) {
+            nodes.getLast().askOverTls(trust);
+        }
         return nodes.getLast();
     }
 

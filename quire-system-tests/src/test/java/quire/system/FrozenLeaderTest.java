@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A frozen node closes no connection, so its clients wait out their own timeouts, however soon it is replaced. */
+/** A frozen node closes no connection, so without a front door its clients wait out their own timeouts, however soon it is replaced. */
 class FrozenLeaderTest {
     private static final String TOPIC = "orders";
 

@@ -12,6 +12,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import quire.broker.Broker;
 import quire.groups.coordinator.Shards;
 import quire.kafka.ApiHandler;
+import quire.kafka.FrontDoor;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
@@ -33,10 +34,12 @@ public final class FindCoordinatorApi {
     private static final int LAST_INFLEXIBLE_VERSION = 2;
 
     private final Broker broker;
+    private final FrontDoor frontDoor;
     private CompletableFuture<?> creation = CompletableFuture.completedFuture(null);
 
-    public FindCoordinatorApi(Broker broker) {
+    public FindCoordinatorApi(Broker broker, FrontDoor frontDoor) {
         this.broker = broker;
+        this.frontDoor = frontDoor;
     }
 
     public ApiHandler handler() {
@@ -105,8 +108,8 @@ public final class FindCoordinatorApi {
         return new FindCoordinatorResponseData.Coordinator()
                 .setErrorMessage(null)
                 .setNodeId(leader.id())
-                .setHost(leader.address().host())
-                .setPort(leader.address().port());
+                .setHost(frontDoor.addressOf(leader).host())
+                .setPort(frontDoor.addressOf(leader).port());
     }
 
     private static FindCoordinatorResponseData.Coordinator refuse(Errors error, String message) {

@@ -47,8 +47,8 @@ public final class Lobby implements Visitor.Reception {
 
     @Override
     public Visitor receive(SocketChannel channel) {
-        return new Guest(
-                this, Stranger.on(channel), channel.remoteAddress().getAddress(), new ConnectionAllowance(accounts));
+        Stranger stranger = Stranger.on(channel);
+        return new Guest(this, stranger, stranger.call().from().getAddress(), new ConnectionAllowance(accounts));
     }
 
     /** Null if the login has gone since its password was checked. */

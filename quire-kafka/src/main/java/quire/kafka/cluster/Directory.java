@@ -17,6 +17,8 @@ import quire.broker.Broker;
 import quire.broker.LedJournal;
 import quire.broker.ServingState;
 import quire.kafka.Caller;
+import quire.kafka.FrontDoor;
+import quire.model.Address;
 import quire.model.Catalog;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -42,6 +44,7 @@ public final class Directory {
     private static final Location UNKNOWN_ID = new Location.Unknown(Errors.UNKNOWN_TOPIC_ID);
 
     private final Broker broker;
+    private final FrontDoor frontDoor;
     private final SharedSync sync;
     private final Arrivals arrivals;
     private final Caller caller;
@@ -51,13 +54,19 @@ public final class Directory {
 
     public record LeaderHint(NodeInfo node, int epoch) {}
 
+    /** For those who tell clients no addresses. */
     public Directory(Broker broker) {
-        this(broker, new SharedSync(broker), new Arrivals(), Caller.ANYONE);
+        this(broker, FrontDoor.NONE);
+    }
+
+    public Directory(Broker broker, FrontDoor frontDoor) {
+        this(broker, frontDoor, new SharedSync(broker), new Arrivals(), Caller.ANYONE);
         broker.listen(arrivals);
     }
 
-    private Directory(Broker broker, SharedSync sync, Arrivals arrivals, Caller caller) {
+    private Directory(Broker broker, FrontDoor frontDoor, SharedSync sync, Arrivals arrivals, Caller caller) {
         this.broker = broker;
+        this.frontDoor = frontDoor;
         this.sync = sync;
         this.arrivals = arrivals;
         this.caller = caller;
@@ -65,7 +74,7 @@ public final class Directory {
 
     /** A view that has no topics but the caller's. */
     public Directory seenBy(Caller viewer) {
-        return viewer == caller ? this : new Directory(broker, sync, arrivals, viewer);
+        return viewer == caller ? this : new Directory(broker, frontDoor, sync, arrivals, viewer);
     }
 
     public Caller caller() {
@@ -98,6 +107,11 @@ public final class Directory {
 
     public @Nullable Topic topic(@Nullable String name, Uuid id) {
         return caller.see(TopicIds.find(catalog(), name, id));
+    }
+
+    /** Where clients are told to find the node. */
+    public Address addressOf(NodeInfo node) {
+        return frontDoor.addressOf(node);
     }
 
     public static @Nullable String rackOf(NodeInfo node) {

@@ -65,8 +65,8 @@ final class FetchReplies {
             response.nodeEndpoints()
                     .add(new NodeEndpoint()
                             .setNodeId(leader.id())
-                            .setHost(leader.address().host())
-                            .setPort(leader.address().port())
+                            .setHost(directory.addressOf(leader).host())
+                            .setPort(directory.addressOf(leader).port())
                             .setRack(Directory.rackOf(leader)));
         }
     }

@@ -9,6 +9,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,8 +27,10 @@ import quire.kafka.KafkaStats;
 import quire.kafka.Progress;
 import quire.pacing.PacedIo;
 import quire.security.Tls;
+import quire.security.admission.Call;
 import quire.security.admission.GuardedPort;
 import quire.security.admission.PortKind;
+import quire.security.admission.Stranger;
 
 /** The listening socket and the event loops behind it. */
 public final class ClientPort {
@@ -36,6 +39,7 @@ public final class ClientPort {
     private static final int PAGES_PER_CHUNK_LOG2 = 9;
 
     private final KafkaConfig config;
+    private final int nodeId;
     private final BooleanSupplier admitsClients;
     private final EventLoopGroup group;
     private final PooledByteBufAllocator allocator;
@@ -44,6 +48,7 @@ public final class ClientPort {
 
     public ClientPort(KafkaConfig config, Broker broker) {
         this.config = config;
+        this.nodeId = broker.nodeId();
         this.admitsClients = () -> broker.servingState().admitsClients();
         group = new MultiThreadIoEventLoopGroup(
                 config.loops().count(),
@@ -68,12 +73,21 @@ public final class ClientPort {
             }
 
             @Override
+            public boolean trustsAsProxy(InetAddress address) {
+                return config.frontDoor().proxies().contains(address);
+            }
+
+            @Override
             public void serve(SocketChannel channel) {
                 // Asked again, since the others may have been dismissed during its handshake.
                 if (isOpen()) {
                     Loop loop = Objects.requireNonNull(loops.get(channel.eventLoop()));
                     channel.config().setAllocator(allocator);
-                    channel.pipeline().addLast(new Connection(channel, loop, reception.receive(channel)));
+                    Call call = Stranger.on(channel).call();
+                    boolean standsIn = call.proxyPort() instanceof Integer dialled
+                            && config.frontDoor().meantAnotherThan(nodeId, dialled);
+                    channel.pipeline()
+                            .addLast(new Connection(channel, call.from(), standsIn, loop, reception.receive(channel)));
                 } else {
                     channel.close();
                 }

@@ -61,6 +61,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     final Loop loop;
     final InetSocketAddress client;
+    /** The client wanted another node, which the front door can't reach. */
+    final boolean standsIn;
+
     final Visitor visitor;
     final ConnectionAllowance allowance;
     /** See {@code RequestContext.clientSoftware}. */
@@ -96,12 +99,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** Negative until it has carried an idempotent producer's batch to a journal. */
     private long sparedUntilSeconds = -1;
 
-    Connection(SocketChannel channel, Loop loop, Visitor visitor) {
+    Connection(SocketChannel channel, InetSocketAddress client, boolean standsIn, Loop loop, Visitor visitor) {
         this.channel = channel;
         this.loop = loop;
         this.visitor = visitor;
         allowance = visitor.allowance();
-        client = channel.remoteAddress();
+        this.client = client;
+        this.standsIn = standsIn;
         caller = visitor.caller();
         share = loop.shares.join(caller.tenant());
         inbox = new Inbox(loop.allocator());

@@ -84,8 +84,8 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
                 response.brokers()
                         .add(new DescribeClusterBroker()
                                 .setBrokerId(node.id())
-                                .setHost(node.address().host())
-                                .setPort(node.address().port())
+                                .setHost(directory.addressOf(node).host())
+                                .setPort(directory.addressOf(node).port())
                                 .setRack(Directory.rackOf(node))
                                 .setIsFenced(!node.isRunning()));
             }

@@ -52,8 +52,8 @@ final class MetadataReply {
             response.brokers()
                     .add(new MetadataResponseBroker()
                             .setNodeId(node.id())
-                            .setHost(node.address().host())
-                            .setPort(node.address().port())
+                            .setHost(directory.addressOf(node).host())
+                            .setPort(directory.addressOf(node).port())
                             .setRack(Directory.rackOf(node)));
         }
     }

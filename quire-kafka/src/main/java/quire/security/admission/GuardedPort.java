@@ -9,6 +9,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +37,11 @@ public final class GuardedPort implements AutoCloseable {
         /** False to turn newcomers away before any work is done for them. Any thread may ask. */
         default boolean isOpen() {
             return true;
+        }
+
+        /** Whether connections from there begin with a PROXY header that names the real caller. Any thread may ask. */
+        default boolean trustsAsProxy(InetAddress address) {
+            return false;
         }
     }
 
@@ -102,15 +108,24 @@ public final class GuardedPort implements AutoCloseable {
     private void accept(SocketChannel channel) {
         if (!service.isOpen() || channel.remoteAddress() == null || !limit.admits(channel)) {
             channel.close();
-            return;
+        } else if (service.trustsAsProxy(channel.remoteAddress().getAddress())) {
+            channel.config().setRecvByteBufAllocator(new ReplaceableReadSizes());
+            ProxyHeaderReader.addTo(channel, call -> admit(channel, call));
+        } else {
+            if (tls != null) {
+                channel.config().setRecvByteBufAllocator(new ReplaceableReadSizes());
+            }
+            admit(channel, Call.direct(channel));
         }
-        var stranger = new Stranger(channel, reputations, workers);
+    }
+
+    private void admit(SocketChannel channel, Call call) {
+        var stranger = new Stranger(channel, call, reputations, workers);
         Tls secure = tls;
         if (secure == null) {
             stranger.moveTo(loggingIn);
             service.serve(channel);
         } else {
-            channel.config().setRecvByteBufAllocator(new ReplaceableReadSizes());
             channel.pipeline().addLast(new ClientHelloReader(() -> onHello(channel, stranger, secure)));
             stranger.moveTo(silent);
         }

@@ -25,6 +25,7 @@ public final class Stranger {
     private static final CompletionException GONE = new CompletionException(new CancellationException());
 
     private final Channel channel;
+    private final Call call;
     private final Origin origin;
     private final Reputations reputations;
     private final FairWorkers workers;
@@ -33,11 +34,12 @@ public final class Stranger {
     private @Nullable CompletableFuture<?> lastWork;
     private boolean recognised;
 
-    Stranger(SocketChannel channel, Reputations reputations, FairWorkers workers) {
+    Stranger(SocketChannel channel, Call call, Reputations reputations, FairWorkers workers) {
         this.channel = channel;
+        this.call = call;
         this.reputations = reputations;
         this.workers = workers;
-        origin = reputations.of(channel.remoteAddress().getAddress());
+        origin = reputations.of(call.from().getAddress());
         deadline = channel.eventLoop().schedule(this::expel, SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
         channel.attr(KEY).set(this);
         channel.closeFuture().addListener(_ -> closed());
@@ -46,6 +48,11 @@ public final class Stranger {
     /** For a connection that a {@link GuardedPort} accepted. */
     public static Stranger on(Channel channel) {
         return Objects.requireNonNull(channel.attr(KEY).get());
+    }
+
+    /** Use this rather than the channel's address, which may be a proxy's. */
+    public Call call() {
+        return call;
     }
 
     /** The caller has proved who it is. From now on it is for the protocol to bound what it takes. */

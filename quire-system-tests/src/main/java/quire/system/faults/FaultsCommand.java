@@ -127,8 +127,10 @@ public final class FaultsCommand implements Callable<Integer> {
     static ProcessBuilder sandboxed(List<String> arguments, Path home) {
         // Building needs the network, which the sandbox hasn't.
         Distribution.build();
-        return Sandbox.launch(Stream.concat(Stream.of("--launched"), arguments.stream())
-                        .toList())
+        return Sandbox.launch(
+                        FaultsCommand.class,
+                        Stream.concat(Stream.of("--launched"), arguments.stream())
+                                .toList())
                 .redirectError(home.resolve("campaign.log").toFile());
     }
 

@@ -16,7 +16,7 @@ import quire.system.Processes;
 final class Network {
     static final int PORT = 9092;
     private static final String SUBNET = "10.213.0.";
-    private static final String CLIENTS = SUBNET + 254;
+    static final String CLIENTS = SUBNET + 254;
     private static final int REMOTE_CLIENTS = 253;
 
     /** Longer packets carry data. */
@@ -90,10 +90,21 @@ final class Network {
     /** Health checks still pass, so that the test can watch the node. */
     void cutFromClients(NodeProcess node) {
         dropAt(node, "ip saddr %s tcp dport %d".formatted(CLIENTS, PORT));
+        dropAtClients("ip saddr %s tcp sport %d".formatted(node.host(), PORT));
+    }
+
+    /** Loses all that it sends and is sent, health checks included. */
+    void unplug(NodeProcess node, List<NodeProcess> all) {
+        dropAt(node, "iif eth0");
+        all.stream().filter(other -> other != node).forEach(other -> drop(node, other));
+        dropAtClients("ip saddr " + node.host());
+    }
+
+    private static void dropAtClients(String match) {
         shell(
                 "nft 'add table ip cuts; add chain ip cuts in { type filter hook input priority 0; };"
-                        + " add rule ip cuts in ip saddr %s tcp sport %d drop'",
-                node.host(), PORT);
+                        + " add rule ip cuts in %s drop'",
+                match);
     }
 
     void heal() {

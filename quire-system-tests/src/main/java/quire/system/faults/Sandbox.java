@@ -22,8 +22,8 @@ final class Sandbox {
         return Boolean.getBoolean(INSIDE);
     }
 
-    /** Runs {@code bin/faults ARGUMENTS} in a new JVM: sandboxed if this user may, and otherwise as it is. */
-    static ProcessBuilder launch(List<String> arguments) {
+    /** Runs a program in a new JVM: sandboxed if this user may, and otherwise as it is. */
+    static ProcessBuilder launch(Class<?> main, List<String> arguments) {
         boolean permitted = isPermitted();
         List<String> command = new ArrayList<>(permitted ? UNSHARE : List.of());
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
@@ -31,7 +31,7 @@ final class Sandbox {
                 List.of("-D" + INSIDE + "=" + permitted, "-XX:+PerfDisableSharedMem", "-XX:ParallelGCThreads=4"));
         command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
         command.addAll(SharedCores.javaFlags());
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), FaultsCommand.class.getName()));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
         command.addAll(arguments);
         return new ProcessBuilder(command);
     }

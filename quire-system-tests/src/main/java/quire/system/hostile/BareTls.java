@@ -47,7 +47,7 @@ public final class BareTls {
         this.sending = sending;
     }
 
-    static void sayHello(Socket socket) throws IOException {
+    public static void sayHello(Socket socket) throws IOException {
         socket.getOutputStream().write(join(header(HANDSHAKE, HELLO.length), HELLO));
     }
 

@@ -20,7 +20,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.system.Directories;
+import quire.system.Distribution;
 import quire.system.Processes;
 
 /** Every kind of fault, once, on five nodes under load. Each case is a short run of {@code bin/faults}. */
@@ -100,15 +102,32 @@ class FaultTest {
         assertPromisesHold(AT_THE_CONTROLLER, "--seed", "1", "--aims", "CONTROLLER");
     }
 
-    private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {
+    /** Fails, and isn't skipped, if HAProxy or a client is missing. */
+    @ParameterizedTest
+    @ValueSource(strings = {"plain", "tls"})
+    @Execution(ExecutionMode.CONCURRENT)
+    void throughAFrontDoorDefaultProducersWriteAgainWithinTenSeconds(String transport) throws IOException {
+        assumePossible(List.of(ISOLATE));
+        Distribution.build();
+        Path home = Directories.temporary("quire-front-door");
+        System.out.print(assertPasses(
+                Sandbox.launch(FrontDoorDrill.class, List.of(home.toString(), transport))
+                        .redirectError(home.resolve("clients.log").toFile()),
+                home));
+    }
+
+    private static void assumePossible(List<FaultKind> kinds) {
         Set<Equipment> available = Equipment.available(Sandbox.isPermitted());
         for (FaultKind kind : kinds) {
             Optional<String> obstacle = kind.obstacle(available, NODES);
             obstacle.ifPresent(why -> System.err.println("Skipping " + kinds + ": " + why));
             assumeTrue(obstacle.isEmpty(), obstacle.orElse(""));
         }
+    }
+
+    private static void assertPromisesHold(List<FaultKind> kinds, String... options) throws IOException {
+        assumePossible(kinds);
         Path home = Directories.temporary("quire-faults");
-        Path report = home.resolve("report.txt");
         String names = kinds.stream().map(FaultKind::name).collect(Collectors.joining(","));
         List<String> arguments = new ArrayList<>(List.of(options));
         arguments.addAll(List.of("--nodes", "" + NODES, "--kinds", names, "--dir", home.toString()));
@@ -116,21 +135,27 @@ class FaultTest {
         if (kinds.contains(GONE_FOR_GOOD)) {
             arguments.addAll(List.of("--set", "rebuild.grace.seconds=5"));
         }
+        assertPasses(FaultsCommand.sandboxed(arguments, home), home);
+    }
 
+    /** Returns what it printed. */
+    private static String assertPasses(ProcessBuilder sandboxed, Path home) throws IOException {
+        Path report = home.resolve("report.txt");
         int exitCode;
         CLUSTERS.acquireUninterruptibly();
         try {
-            Process campaign =
-                    Processes.start(FaultsCommand.sandboxed(arguments, home).redirectOutput(report.toFile()));
+            Process campaign = Processes.start(sandboxed.redirectOutput(report.toFile()));
             exitCode = Processes.awaitExit(campaign, CAMPAIGN_LIMIT, "the campaign in " + home);
         } finally {
             CLUSTERS.release();
             Directories.delete(home.resolve(Testbed.FOLDER));
         }
 
+        String printed = Files.readString(report);
         assertThat(exitCode)
-                .withFailMessage("%s%nThe history and the logs are in %s", Files.readString(report), home)
+                .withFailMessage("%s%nThe history and the logs are in %s", printed, home)
                 .isZero();
         Directories.delete(home);
+        return printed;
     }
 }
