@@ -24,6 +24,7 @@ public sealed interface JournalRequest {
      * @param committedEpoch that of the last such entry
      * @param finishedRun an incarnation that stopped cleanly on this disk, or 0
      * @param lastWritten the log's end, without the last epochs if nothing was written in them
+     * @param isFlushed whether all of it is, which it need not be on a replica that has kept running
      */
     record ReportLog(
             int journal,
@@ -33,7 +34,8 @@ public sealed interface JournalRequest {
             long committedEnd,
             int committedEpoch,
             long finishedRun,
-            Floor lastWritten)
+            Floor lastWritten,
+            boolean isFlushed)
             implements JournalRequest {}
 
     /** How far the leader of the floor's epoch has committed. It says so until the journal's row does. */
@@ -66,7 +68,8 @@ public sealed interface JournalRequest {
                             .int64(m.committedEnd())
                             .int32(m.committedEpoch())
                             .int64(m.finishedRun())
-                            .struct(m.lastWritten(), Floor::write),
+                            .struct(m.lastWritten(), Floor::write)
+                            .bool(m.isFlushed()),
                     in -> new ReportLog(
                             in.int32(),
                             in.int32(),
@@ -75,7 +78,8 @@ public sealed interface JournalRequest {
                             in.int64(),
                             in.int32(),
                             in.int64(),
-                            in.struct(Floor::read)))
+                            in.struct(Floor::read),
+                            in.bool()))
             .add(
                     8,
                     ReportFloor.class,

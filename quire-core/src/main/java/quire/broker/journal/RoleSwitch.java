@@ -247,7 +247,8 @@ public final class RoleSwitch {
                     journal.replica().committedEnd(),
                     journal.replica().epochBefore(journal.replica().committedEnd()),
                     journal.finishedRun(),
-                    journal.lastWritten()));
+                    journal.lastWritten(),
+                    journal.replica().flushedEnd() == journal.replica().end()));
         }
     }
 

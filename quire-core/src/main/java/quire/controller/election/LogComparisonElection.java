@@ -136,8 +136,11 @@ final class LogComparisonElection {
         }
         // A longer log outside the set has all that the members have. If their disks are old, the rest was
         // acknowledged.
-        ReportedLog furthest = Collections.max(answers, BY_LENGTH);
-        ReportedLog winner = BY_LENGTH.compare(furthest, longest) > 0 ? furthest : longest;
+        // But a member's disk counts as evidence, so it must have flushed all that.
+        ReportedLog winner = answers.stream()
+                .filter(answer -> answer.log().isFlushed() && BY_LENGTH.compare(answer, longest) > 0)
+                .max(BY_LENGTH)
+                .orElse(longest);
         return Optional.of(makeLeader(winner, withFindings(row, answers, winner)));
     }
 
@@ -155,7 +158,9 @@ final class LogComparisonElection {
         row.absentees().forEach(away -> absentees.put(away.node(), away));
         absentees.remove(winner.from().node());
         for (int node : row.replicas()) {
-            if (answers.stream().noneMatch(answer -> answer.from().node() == node)) {
+            // One whose longer log is passed over has as much to keep as one that is away.
+            if (answers.stream()
+                    .noneMatch(answer -> answer.from().node() == node && BY_LENGTH.compare(answer, winner) <= 0)) {
                 absentees.merge(
                         node,
                         new Absentee(node, winner.end(), row.epoch(), false),
