@@ -32,8 +32,21 @@ neither yes nor no. That costs a Java producer its delivery timeout; the simulat
 - A stretch was dropped after 15 minutes, so a later retry was stored twice. Stretches are now joined for a day, while two fit in 4,096 offsets. Beyond that, a producer
   that came back would wait for hours of log to be read, and refusing it would stop an honest client, so a retry that late [is looked for by its timestamp](a-very-late-retry.md).
 
-**What is left.** If the row is evicted *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
-tells that retry from a new batch. Any number of producers can be in that state, so every way out gives up something else:
+**Found later** (in `EvictedProducerTest` too).
+- A leader with a slow disk still held searching producers up for over 10 s, in about one schedule of 3,000. A search now begins with what is still in memory.
+- A stretch that holds one producer keeps its last batch, which costs up to 1.3 KB for a partition's eight. That producer needs no search, and its retry is recognised though its messages are gone.
+
+**What is left.** If its stretch has been joined to another *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
+tells that retry from a new batch. No memory of *M* bits can:
+
+1. Let *M* + 1 producers each send one batch. Any subset of those arrives, and no answer does. Then the partition's messages are deleted.
+2. There are twice as many subsets as states of the memory, so two subsets leave the same state. Some producer is in one and not in the other.
+3. It sends the same bytes again in both stories. Appending them duplicates in one, confirming them loses in the other, and refusing them stops a live producer that did nothing wrong.
+
+With "began at sequence 4" and "began at 5" for the two cases, the same goes for confirming a deleted batch of a producer whose later ones are retained, which therefore may time out.
+
+Refusing was tried: REQUEST_TIMED_OUT for a batch whose producer id and timestamp fit a deleted stretch. That ended the duplicate, but in 13 of 800 schedules a producer
+took no writes for over 10 s, or for good. `aBatchThatWasNeverStoredGoesIn…` shows such a producer. Every other way out gives up something too:
 
 | way out | why not |
 |---|---|

@@ -11,4 +11,7 @@ retry until it has found the original or reached the partition's start.
 
 **Tests.** `OldRepeatTest`, and `RetryBeyondTheSearchTest` on real nodes.
 
+**Found later.** librdkafka counts a batch's offsets up from the answer's even if that is -1, and so reported other messages' offsets. It is now given one far below zero
+(`ProduceTest.aBatchThatIsConfirmedWithoutItsOffset…`). Java takes only -1 for none.
+
 **Cost.** Such a message is confirmed without its offset. A row is 8 bytes longer, which changes checkpoints and the peer port's version.

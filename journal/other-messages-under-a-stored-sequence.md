@@ -12,8 +12,9 @@ one at a frozen leader lost that one in the same way.
 - Another client's different batch is refused like a gap. kafkajs's is appended, and it is never told DUPLICATE_SEQUENCE_NUMBER, which compares nothing.
 - A forgotten kafkajs producer is held to its last batch [if that is quick to find](a-very-late-retry.md). If not, it can still overtake itself, as its overlapping
   sends do after any error, but the overtaken batch is stored when it comes.
+- kafkajs goes back to a later batch while an earlier one waits at a frozen leader. Such a gap is called out of order only after two minutes, so that its `send`s don't fail.
 
-**Tests.** `ReusedSequenceTest`, `BatchCopyTest`, `ForgottenProducerTest` and `ProduceTest.onlyKafkajsMayReuseSequences`. With kafkajs 2.2.4 on three nodes,
+**Tests.** `ReusedSequenceTest`, `BatchCopyTest`, `ForgottenProducerTest` and `ProduceTest`. With kafkajs 2.2.4 on three nodes,
 under lost answers and frozen leaders, nothing that a node had confirmed was missing from some 80,000 messages. Before, 277 of 40,000 were.
 
 **Cost.** A row is up to 48 bytes longer, which changes checkpoints and handoffs. The table may take a sixth of the heap, and holds 750,000 rows at most. It is a difference

@@ -37,7 +37,7 @@ public final class Resends<P extends Comparable<P>> {
     }
 
     /** @param sequence of the last batch that arrived, whatever became of it */
-    private record Refusal(int leaderEpoch, int sequence, long atNanos) {}
+    private record Refusal(int leaderEpoch, int sequence, long atNanos, long sinceNanos) {}
 
     /** Memory for refusals that is shared with other connections. */
     public interface Room {
@@ -66,16 +66,23 @@ public final class Resends<P extends Comparable<P>> {
         private final Key<P> key;
         private final int sequence;
         private final int wentBackInEpoch;
+        private final long refusedForNanos;
 
-        private Arrival(Key<P> key, int sequence, int wentBackInEpoch) {
+        private Arrival(Key<P> key, int sequence, int wentBackInEpoch, long refusedForNanos) {
             this.key = key;
             this.sequence = sequence;
             this.wentBackInEpoch = wentBackInEpoch;
+            this.refusedForNanos = refusedForNanos;
         }
 
         /** The leader epoch of the refusal after which its producer has gone back to it, or {@link Broker#NO_EPOCH}. */
         public int wentBackInEpoch() {
             return wentBackInEpoch;
+        }
+
+        /** How long its producer has had nothing but refusals in this partition. */
+        public long refusedForNanos() {
+            return refusedForNanos;
         }
 
         /** To be called before the client can hear of the result. */
@@ -97,10 +104,15 @@ public final class Resends<P extends Comparable<P>> {
         int sequence = Batches.baseSequence(batch);
         Refusal last = refusals.isEmpty() ? null : refusals.get(key);
         if (last == null) {
-            return new Arrival(key, sequence, Broker.NO_EPOCH);
+            return new Arrival(key, sequence, Broker.NO_EPOCH, 0);
         }
-        refusals.putLast(key, new Refusal(last.leaderEpoch(), sequence, nanos.getAsLong()));
-        return new Arrival(key, sequence, follows(sequence, last.sequence()) ? Broker.NO_EPOCH : last.leaderEpoch());
+        long nowNanos = nanos.getAsLong();
+        refusals.putLast(key, new Refusal(last.leaderEpoch(), sequence, nowNanos, last.sinceNanos()));
+        return new Arrival(
+                key,
+                sequence,
+                follows(sequence, last.sequence()) ? Broker.NO_EPOCH : last.leaderEpoch(),
+                nowNanos - last.sinceNanos());
     }
 
     /** Gives its room back, and remembers nothing from here on. */
@@ -126,7 +138,11 @@ public final class Resends<P extends Comparable<P>> {
             }
             refusals.pollFirstEntry();
         }
-        refusals.putLast(key, new Refusal(leaderEpoch, last == null ? sequence : last.sequence(), nowNanos));
+        refusals.putLast(
+                key,
+                last == null
+                        ? new Refusal(leaderEpoch, sequence, nowNanos, nowNanos)
+                        : new Refusal(leaderEpoch, last.sequence(), nowNanos, last.sinceNanos()));
     }
 
     /** Sequence numbers have 31 bits and wrap. */

@@ -2,6 +2,7 @@ package quire.model;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
@@ -39,6 +40,11 @@ public final class Batches {
 
     public static long baseOffset(byte[] batch) {
         return (long) LONG.get(batch, 0);
+    }
+
+    /** Of the batch at a buffer's position. */
+    public static int sizeAt(ByteBuffer batches) {
+        return 12 + batches.getInt(batches.position() + 8);
     }
 
     public static int leaderEpoch(byte[] batch) {

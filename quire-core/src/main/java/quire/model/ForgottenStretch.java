@@ -1,5 +1,7 @@
 package quire.model;
 
+import java.util.List;
+
 /**
  * A stretch of a partition that holds the latest batches of some producers which its journal has forgotten.
  *
@@ -7,6 +9,7 @@ package quire.model;
  * @param resumed those of them that hadn't written every sequence from zero without being forgotten
  * @param maxTimestamp the greatest that they have put on a message
  * @param isOld whether they have been silent for longer than clients retry by default. It may then be very long.
+ * @param soleProducer its latest batch, for as long as it has the stretch to itself. It then needs no search, and no retained messages.
  */
 public record ForgottenStretch(
         long startOffset,
@@ -16,7 +19,8 @@ public record ForgottenStretch(
         long timeMillis,
         Resumed resumed,
         long maxTimestamp,
-        boolean isOld) {
+        boolean isOld,
+        List<Handoff.Producer> soleProducer) {
 
     /** @param shortestRun each of these producers had written at least so many records without a gap */
     public record Resumed(long lowestProducer, long highestProducer, int shortestRun) {
@@ -57,12 +61,21 @@ public record ForgottenStretch(
                 Math.max(timeMillis, other.timeMillis),
                 resumed.joinedTo(other.resumed),
                 Math.max(maxTimestamp, other.maxTimestamp),
-                isOld && other.isOld);
+                isOld && other.isOld,
+                List.of());
     }
 
     public ForgottenStretch asOld() {
         return new ForgottenStretch(
-                startOffset, endOffset, lowestProducer, highestProducer, timeMillis, resumed, maxTimestamp, true);
+                startOffset,
+                endOffset,
+                lowestProducer,
+                highestProducer,
+                timeMillis,
+                resumed,
+                maxTimestamp,
+                true,
+                List.of());
     }
 
     public ForgottenStretch withClockAhead(long millis) {
@@ -74,7 +87,8 @@ public record ForgottenStretch(
                 timeMillis + millis,
                 resumed,
                 maxTimestamp,
-                isOld);
+                isOld,
+                soleProducer);
     }
 
     public void write(ByteWriter out) {
@@ -85,7 +99,8 @@ public record ForgottenStretch(
                 .int64(timeMillis)
                 .struct(resumed, Resumed::write)
                 .int64(maxTimestamp)
-                .bool(isOld);
+                .bool(isOld)
+                .structs(soleProducer, Handoff.Producer::write);
     }
 
     public static ForgottenStretch read(ByteReader in) {
@@ -97,6 +112,7 @@ public record ForgottenStretch(
                 in.int64(),
                 in.struct(Resumed::read),
                 in.int64(),
-                in.bool());
+                in.bool(),
+                in.structs(Handoff.Producer::read));
     }
 }

@@ -43,7 +43,7 @@ public record Handoff(
 
     /** Roughly the encoded size. */
     public int sizeBytes() {
-        return 64 + 64 * (history.size() + forgotten.size()) + 160 * producers.size();
+        return 64 + 64 * history.size() + 160 * (forgotten.size() + producers.size());
     }
 
     public void write(ByteWriter out) {

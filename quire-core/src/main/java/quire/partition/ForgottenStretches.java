@@ -27,7 +27,8 @@ final class ForgottenStretches {
                         ? ForgottenStretch.Resumed.NONE
                         : new ForgottenStretch.Resumed(producerId, producerId, forgotten.run()),
                 forgotten.maxTimestamp(),
-                false));
+                false,
+                List.of(forgotten.withLatestOnly().toHandOff(producerId, forgotten.timeMillis()))));
         List<ForgottenStretch> old = new ArrayList<>();
         while (!stretches.isEmpty()
                 && (stretches.getFirst().isOld()

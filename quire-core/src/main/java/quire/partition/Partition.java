@@ -1,6 +1,7 @@
 package quire.partition;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ForgottenStretch;
 import quire.model.Handoff;
@@ -217,6 +218,19 @@ public final class Partition {
 
     void setForgottenStretches(List<ForgottenStretch> stretches) {
         forgottenStretches = stretches;
+    }
+
+    /** Null unless the last stretch that may hold the producer is its alone. */
+    @Nullable
+    ProducerHistory lastKnownOf(long producerId) {
+        for (ForgottenStretch stretch : forgottenStretches.reversed()) {
+            if (stretch.mayHold(producerId)) {
+                return stretch.soleProducer().isEmpty()
+                        ? null
+                        : ProducerHistory.handedOff(stretch.soleProducer().getFirst(), 0, 0);
+            }
+        }
+        return null;
     }
 
     List<ForgottenStretch> stretchesThatMayHold(long producerId) {

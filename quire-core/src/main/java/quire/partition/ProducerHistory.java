@@ -78,6 +78,11 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
                 maxTimestamp);
     }
 
+    ProducerHistory withLatestOnly() {
+        long[] latest = Arrays.copyOfRange(batches, batches.length - BATCH_WORDS, batches.length);
+        return new ProducerHistory(epoch, position, timeMillis, run, maxTimestamp, latest);
+    }
+
     long latestOffset() {
         return batches[batches.length - BATCH_WORDS + 1];
     }

@@ -106,6 +106,9 @@ public final class Sequencer {
 
     /** Null if nothing that is retained says that the batch is old, or leaves a gap. */
     private @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, Sender sender) {
+        if (partition.lastKnownOf(Batches.producerId(batch)) instanceof ProducerHistory history) {
+            return judgeByLatest(batch, partition, history, sender);
+        }
         List<ForgottenStretch> stretches = partition.stretchesThatMayHold(Batches.producerId(batch));
         if (sender.recalled() == null) {
             List<ForgottenStretch> worthReading = stretches.stream()
@@ -123,7 +126,11 @@ public final class Sequencer {
                     ? new MayBeLate(stretches.getFirst().endOffset())
                     : null;
         }
-        ProducerHistory history = ProducerHistory.recalled(latest, partition.forgottenStretches());
+        return judgeByLatest(
+                batch, partition, ProducerHistory.recalled(latest, partition.forgottenStretches()), sender);
+    }
+
+    private @Nullable Verdict judgeByLatest(byte[] batch, Partition partition, ProducerHistory history, Sender sender) {
         // What was found is stored even if it has been deleted since. But then a later batch may have gone unread.
         boolean leavesGap = !follows(batch, history, sender) && history.endOffset() > partition.firstRetainedOffset();
         Verdict old = judgeIfOld(partition.id(), batch, history, sender);

@@ -80,6 +80,20 @@ class ResendsTest {
         assertThat(wentBack(0, 5)).isTrue();
     }
 
+    @Test
+    void refusalsAreTimedFromTheFirstSinceABatchWasStored() {
+        refuse(0, 5);
+        nowNanos += 7;
+        refuse(0, 5);
+        nowNanos += 7;
+
+        var stored = resends.arrived(0, batch(0, 5));
+        stored.answered(new AppendResult(Outcome.OK, 0, 0));
+
+        assertThat(stored.refusedForNanos()).isEqualTo(14);
+        assertThat(resends.arrived(0, batch(0, 6)).refusedForNanos()).isZero();
+    }
+
     /** Requests can carry names of 32 KB. The front end refuses those itself, so only a topic that exists can be refused as early. */
     @Test
     void aNameThatIsTooLongForATopicIsNotKept() {

@@ -83,8 +83,8 @@ class HandoffsTest {
         apply(target, 0, new Payload.ContinuePieces(List.of(sealAndHandOff(0))));
 
         assertThat(target.producers().size()).isEqualTo(Handoffs.MAX_PRODUCERS);
-        assertThat(judge(target, 0, 0)).isInstanceOf(Sequencer.MayBeForgotten.class);
-        var goneBack = new Sequencer.Sender(true, false, false, new Sequencer.Recalled(batch(0, 0)));
+        assertThat(judge(target, 0, 0)).isEqualTo(new Sequencer.Repeat(0));
+        var goneBack = new Sequencer.Sender(true, false, false, null);
         assertThat(new Sequencer(target).judge(MOVED.pieceId(), batch(0, 1), 0, goneBack))
                 .isEqualTo(new Sequencer.Fresh(Handoffs.MAX_PRODUCERS + 1));
         assertThat(judge(target, 1, 0)).isEqualTo(new Sequencer.Repeat(1));

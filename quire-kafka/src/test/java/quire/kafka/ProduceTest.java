@@ -40,7 +40,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import quire.broker.Outcome;
 import quire.broker.ServingState;
+import quire.model.Batches;
 import quire.model.JournalRow;
 import quire.model.Topic;
 
@@ -248,6 +250,36 @@ class ProduceTest {
         client.send(produce(ORDERS, 0, idempotent(1)), 7);
         Requests.outcome(client);
         assertThat(node.broker.lastReusedSequences).isFalse();
+    }
+
+    /** It sends a new leader the next batch, and that again, while one waits at a frozen leader. */
+    @Test
+    void aGapOfKafkajsIsNotCalledOutOfOrderAtOnce() {
+        node.broker.appendFault = _ -> Outcome.OUT_OF_ORDER_SEQUENCE;
+
+        List<Errors> answers = Stream.of(ofKafkajs(1), ofKafkajs(1), idempotent(1))
+                .map(records -> {
+                    client.send(produce(ORDERS, 0, records), 7);
+                    return Requests.outcome(client);
+                })
+                .toList();
+
+        assertThat(answers)
+                .containsExactly(
+                        Errors.NOT_ENOUGH_REPLICAS, Errors.NOT_ENOUGH_REPLICAS, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    @Test
+    void aBatchThatIsConfirmedWithoutItsOffsetGivesNoneOfItsMessagesOne() {
+        node.broker.appendFault = _ -> Outcome.ALREADY_STORED;
+        send(client, ORDERS, 0, idempotent(0));
+        assertThat(acknowledgement(client).baseOffset()).isEqualTo(-1);
+
+        client.send(
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2"), 3);
+        client.receive(ApiVersionsResponseData.class);
+        send(client, ORDERS, 0, idempotent(0));
+        assertThat(acknowledgement(client).baseOffset() + Batches.MAX_BYTES).isNegative();
     }
 
     /** Java's client of 2.1 to 2.3 sends version 7 too, doesn't name itself, and has several batches in flight. */

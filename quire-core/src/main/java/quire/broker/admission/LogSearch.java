@@ -1,5 +1,6 @@
 package quire.broker.admission;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -10,7 +11,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
 import quire.model.Batches;
-import quire.model.CommittedBatch;
 import quire.model.ForgottenStretch;
 import quire.model.Route;
 import quire.model.Topic;
@@ -138,6 +138,18 @@ final class LogSearch {
             seek(led, engine, from, byteLimit, leg);
             return;
         }
+        // What was forgotten lately is mostly still in memory, and on a slow disk a few reads would hold its producer
+        // up for long.
+        if (bytesRead < UNPACED_BYTES
+                && led.readFresh(route.pieceId(), from, READ_BYTES, ByteBuffer::allocate) instanceof ByteBuffer fresh) {
+            while (fresh.hasRemaining()) {
+                byte[] batch = new byte[Batches.sizeAt(fresh)];
+                fresh.get(batch);
+                examine(batch);
+            }
+            readOn(led, engine, byteLimit, leg);
+            return;
+        }
         var read = bytesRead < UNPACED_BYTES
                 ? led.readForWrite(topic, route, from, READ_BYTES)
                 : led.read(topic, route, from, READ_BYTES);
@@ -148,7 +160,7 @@ final class LogSearch {
                     } else if (batches.isEmpty() && from >= led.startOffset(route.pieceId())) {
                         leg.completeExceptionally(new IllegalStateException("can't read offset " + from));
                     } else {
-                        batches.forEach(this::examine);
+                        batches.forEach(batch -> examine(batch.bytes()));
                         readOn(led, engine, byteLimit, leg);
                     }
                 },
@@ -172,11 +184,13 @@ final class LogSearch {
                         engine);
     }
 
-    private void examine(CommittedBatch batch) {
-        bytesRead += batch.bytes().length;
-        unread.push(new Range(batch.endOffset(), unread.pop().end()));
-        if (isWanted.test(batch.bytes())) {
-            found = Arrays.copyOf(batch.bytes(), Batches.HEADER_BYTES);
+    private void examine(byte[] batch) {
+        bytesRead += batch.length;
+        unread.push(new Range(
+                Batches.baseOffset(batch) + Batches.recordCount(batch),
+                unread.pop().end()));
+        if (isWanted.test(batch)) {
+            found = Arrays.copyOf(batch, Batches.HEADER_BYTES);
         }
     }
 }

@@ -73,9 +73,10 @@ final class LogSearches {
         this.telemetry = telemetry;
     }
 
+    /** Null until the writes that wait for it are handed on, so that no later one overtakes them. */
     @Nullable
     LogSearch get(String tenant, Key key) {
-        return byTenant.get(tenant) instanceof Share share && share.jobs.get(key) instanceof Job job
+        return byTenant.get(tenant) instanceof Share share && share.jobs.get(key) instanceof Job job && !job.isBusy
                 ? job.search
                 : null;
     }

@@ -197,23 +197,18 @@ final class ProduceCall {
             }
             write.batch = null;
             write.topic = topic;
+            write.isOfKafkajs = isOfKafkajs(batch);
             unfinished.incrementAndGet();
             directory
                     .broker()
-                    .produce(
-                            topic,
-                            write.partition.index(),
-                            batch,
-                            wentBackInEpoch(write, batch),
-                            isOfKafkajs(batch),
-                            write);
+                    .produce(topic, write.partition.index(), batch, wentBackInEpoch(write), write.isOfKafkajs, write);
         }
     }
 
     /** If one partition of a request is refused, kafkajs takes back the sequences of all, and may send what was stored again under new ones. */
-    private int wentBackInEpoch(Write write, byte[] batch) {
+    private int wentBackInEpoch(Write write) {
         int epoch = write.wentBackInEpoch();
-        return epoch == Broker.NO_EPOCH && writes.size() > 1 && isOfKafkajs(batch) ? Broker.CANNOT_GO_BACK : epoch;
+        return epoch == Broker.NO_EPOCH && writes.size() > 1 && write.isOfKafkajs ? Broker.CANNOT_GO_BACK : epoch;
     }
 
     /**
@@ -240,6 +235,11 @@ final class ProduceCall {
         }
         Route route = directory.catalog().routeOf(topic, index);
         return !gate.admits(route, directory.hasJustArrived(route), Batches.baseTimestamp(batch));
+    }
+
+    /** On any thread. */
+    boolean isFromLibrdkafka() {
+        return exchange.isFromLibrdkafka();
     }
 
     private void holdOthersBack() {

@@ -1,6 +1,7 @@
 package quire.kafka.produce;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.InvalidMetadataException;
@@ -27,6 +28,12 @@ final class Write implements Consumer<AppendResult> {
     private static final int FIRST_VERSION_WITH_ZSTD = 7;
     private static final int FIRST_VERSION_WITH_HINTS = 10;
 
+    /** kafkajs goes back to a batch though an earlier one waits at another node, until that times out: after 30 s by default. */
+    private static final long KAFKAJS_GAP_NANOS = Duration.ofMinutes(2).toNanos();
+
+    /** librdkafka counts up from the base offset even if that is -1, and would report other messages' offsets. */
+    private static final long NO_OFFSET_FOR_LIBRDKAFKA = Integer.MIN_VALUE;
+
     final PartitionRef partition;
     final PartitionProduceResponse answer;
     /** Null once refused or handed to the engine. */
@@ -35,6 +42,8 @@ final class Write implements Consumer<AppendResult> {
     /** Null until it is handed to the engine. */
     @Nullable
     Topic topic;
+
+    boolean isOfKafkajs;
 
     private final ProduceCall call;
     private Errors error = Errors.NONE;
@@ -93,7 +102,9 @@ final class Write implements Consumer<AppendResult> {
         this.result = result;
         error = errorFor(result.outcome());
         answer.setBaseOffset(result.baseOffset()).setLogStartOffset(result.startOffset());
-        if (result.outcome() == Outcome.DISK_FULL) {
+        if (result.outcome() == Outcome.ALREADY_STORED && call.isFromLibrdkafka()) {
+            answer.setBaseOffset(NO_OFFSET_FOR_LIBRDKAFKA);
+        } else if (result.outcome() == Outcome.DISK_FULL) {
             answer.setErrorMessage("A disk of this partition's journal is nearly full.");
         } else if (result.outcome() == Outcome.OVER_QUOTA) {
             answer.setErrorMessage("The tenant has stored all that its quota allows.");
@@ -146,7 +157,10 @@ final class Write implements Consumer<AppendResult> {
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case OVER_QUOTA, SUSPENDED -> Errors.POLICY_VIOLATION;
             case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
-            case OUT_OF_ORDER_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
+            case OUT_OF_ORDER_SEQUENCE ->
+                isOfKafkajs && arrival != null && arrival.refusedForNanos() < KAFKAJS_GAP_NANOS
+                        ? Errors.NOT_ENOUGH_REPLICAS
+                        : Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
             case STALE_PRODUCER_EPOCH -> Errors.INVALID_PRODUCER_EPOCH;
             case UNEXPECTED_OFFSET -> Errors.UNKNOWN_SERVER_ERROR;
         };

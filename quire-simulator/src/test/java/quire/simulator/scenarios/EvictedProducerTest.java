@@ -114,6 +114,43 @@ class EvictedProducerTest {
         assertThat(orders.consumeAll()).doesNotContain("paid");
     }
 
+    @Test
+    void butItIsRecognisedWhereAPartitionHasHadToForgetOnlyAFew() {
+        write(0, 3);
+        var neighbour = cluster.createTopic("shop.returns", 6, Map.of()).stream()
+                .filter(each -> each.journal() == orders.journal())
+                .findFirst()
+                .orElseThrow();
+        IntStream.range(0, 50)
+                .forEach(id -> neighbour
+                        .produce(Content.idempotent("hello", 100 + id, 0))
+                        .awaitAcknowledged());
+        cluster.runFor(ofSeconds(1));
+        cluster.await(orders.trimVia(orders.leader(), 3));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.healAndSettle();
+        orders.moveTo((orders.journal() + 1) % 3);
+
+        assertThat(orders.produce(batch(1)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+        assertThat(orders.produce(batch(2)).awaitAcknowledged()).isEqualTo(2);
+        assertThat(orders.produceTwice(batch(3)).awaitAcknowledged()).isEqualTo(3);
+    }
+
+    /** The twin of that story: what the journal keeps can't tell them apart, so refusing there would refuse here. */
+    @Test
+    void aBatchThatWasNeverStoredGoesInThoughItsNeighboursMessagesAreDeleted() {
+        SimulatedNode follower = orders.replicas().stream()
+                .filter(node -> node != orders.leader())
+                .findFirst()
+                .orElseThrow();
+        assertThat(orders.produceVia(follower, batch(0)).awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
+        orders.produce(Content.idempotent("paid", 23, 0)).awaitAcknowledged();
+        pushOut();
+        cluster.await(orders.trimVia(orders.leader(), 1));
+
+        orders.produce(batch(0)).awaitAcknowledged();
+    }
+
     /** librdkafka can send a batch ahead of its oldest, and would take its success for that of both. */
     @Test
     void itCannotSkipABatchWhileItsLastIsRetained() {
@@ -157,6 +194,12 @@ class EvictedProducerTest {
     void aShortSearchDoesNotWaitBehindConsumersOfTheBacklog() {
         write(0, 1);
         pushOut();
+        // So that nothing is in memory.
+        cluster.nodes().forEach(SimulatedNode::kill);
+        cluster.healAndSettle();
+        assertThat(requireNonNull(orders.leader().broker().led(orders.journal()))
+                        .isFresh(orders.route().pieceId(), 0))
+                .isFalse();
         orders.leader().slowDisk(ofMillis(100));
         var led = requireNonNull(orders.leader().broker().led(orders.journal()));
         var backlog = IntStream.range(0, 200)
@@ -165,6 +208,15 @@ class EvictedProducerTest {
 
         assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
         assertThat(backlog.getLast()).isNotDone();
+    }
+
+    @Test
+    void aSearchOfWhatIsStillInMemoryDoesNotWaitForTheDisk() {
+        write(0, 1);
+        pushOut();
+        orders.leader().slowDisk(ofSeconds(1));
+
+        assertThat(orders.produce(batch(0)).latency()).isLessThan(ofMillis(100));
     }
 
     @Test
