@@ -49,7 +49,7 @@ final class TestServer implements AutoCloseable {
         this(frontDoor, ON_REQUEST, Limits.USUAL);
     }
 
-    private TestServer(NewTopics newTopics, Limits limits, ApiHandler... handlers) {
+    TestServer(NewTopics newTopics, Limits limits, ApiHandler... handlers) {
         this(FrontDoor.NONE, newTopics, limits, handlers);
     }
 

@@ -33,7 +33,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** How long a stalled client keeps memory that others need. */
     private static final int SCARCE_STALL_SECONDS = 3;
 
-    /** A client that sends a request more slowly than this is stalling. */
+    /** A client that sends a request, or reads a reply, more slowly than this is stalling. */
     private static final int LEAST_BYTES_PER_SECOND = 4096;
 
     /** A quota may be raised while its debt is being paid. */
@@ -379,7 +379,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         long stall = loop.config.limits().stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
-        if (outbox.stalledSeconds() > (share.replies().isExhausted() ? scarceStall : stall)) {
+        if (outbox.secondsSlowerThan(LEAST_BYTES_PER_SECOND) > stall
+ || (share.replies().isExhausted() && outbox.stalledSeconds() > scarceStall)) {
             return true;
         }
         long waited = loop.seconds() - waitingSinceSeconds;

@@ -3,6 +3,7 @@ package quire.kafka.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -24,6 +25,11 @@ final class Outbox {
     private long bytesInSocket;
     private long lastProgressSeconds;
     private boolean flushing;
+
+    /** For telling a slow reader from a stalled one. */
+    private long readingUntilSeconds;
+
+    private long unsentAtLastLook;
 
     /** @param onDrained called when the socket takes a write that it couldn't take at once */
     Outbox(Channel channel, Loop loop, ReplyMemory memory, Runnable onDrained) {
@@ -120,7 +126,20 @@ final class Outbox {
         return exchanges.isEmpty() && bytesInSocket == 0;
     }
 
-    /** How long the client has left a write unread. */
+    /** Asked once a second. How long the client has failed to read at this rate, which it can't do in advance. */
+    long secondsSlowerThan(int bytesPerSecond) {
+        readingUntilSeconds = Math.max(readingUntilSeconds, loop.seconds() - stalledSeconds());
+        // Netty tells in no other way how far it has got with a write.
+        if (bytesInSocket > 0 && channel.unsafe().outboundBuffer() instanceof ChannelOutboundBuffer buffer) {
+            long unsent = buffer.totalPendingWriteBytes() - buffer.currentProgress();
+            long earned = Math.max(0, unsentAtLastLook - unsent) / bytesPerSecond;
+            readingUntilSeconds = Math.min(loop.seconds(), readingUntilSeconds + earned);
+            unsentAtLastLook = unsent;
+        }
+        return loop.seconds() - readingUntilSeconds;
+    }
+
+    /** How long the client has left a write unfinished. */
     long stalledSeconds() {
         return bytesInSocket == 0 ? 0 : loop.seconds() - lastProgressSeconds;
     }
