@@ -10,7 +10,7 @@ OffsetCommit grouped its answers by a record with no order.
 **Fix.** All three keys have an order. The memory of refusals is bounded for each tenant too (`RefusalMemory`), since 1,000 connections with
 1,024 each could have filled a heap.
 
-**Tests.** `RefusalMemoryTest`, and `RequestCostTest.longListsOfAnyApi`. That makes long lists from the schema of every API, served or not, and bounds the CPU time and the allocation
+**Tests.** `RefusalMemoryTest`, `TopicRefTest`, and `RequestCostTest.longListsOfAnyApi`. That makes long lists from the schema of every API, served or not, and bounds the CPU time and the allocation
 of the server's threads for each request. Wall time would measure the machine. `MisbehavingClientsTest` missed all this because it asks only whether
 the nodes survive, and tries only what they advertise.
 

@@ -204,6 +204,18 @@ class ProduceTest {
     }
 
     @Test
+    void anAdriftNodeDoesNotSendAwayAProducerThatAsksForMetadataBeforeItsRetry() {
+        node.broker.setStanding(ServingState.ADRIFT);
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+
+        for (int i = 0; i < 4; i++) {
+            client.call(new MetadataRequestData(), MetadataResponseData.class);
+        }
+
+        assertThat(write(client, ORDERS, 0, idempotent(1))).isEqualTo(Errors.NONE);
+    }
+
+    @Test
     void aJournalThatHasStoodDownDoesNotCloseTheConnectionBeforeAnothersRetry() {
         node.broker.setStanding(ServingState.ADRIFT);
         node.broker.depose(topic.birthJournal(1));

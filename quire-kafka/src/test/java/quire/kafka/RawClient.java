@@ -115,6 +115,11 @@ final class RawClient implements AutoCloseable {
         }
     }
 
+    /** Unlike closing, it never waits for the server. */
+    void hangUp() throws IOException {
+        socket.shutdownOutput();
+    }
+
     long bytesWritten() {
         return bytesWritten;
     }

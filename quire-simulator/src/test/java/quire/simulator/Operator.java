@@ -22,12 +22,13 @@ final class Operator {
 
     /**
      * More keys make a call take more commits, and commits provoke more calls. Past this many calls, those that begin in a
-     * crowd share a key, which ends that spiral. Nothing is known of the order among them, so their last words aren't checked.
+     * crowd share a key, which ends that spiral. Any of them may speak last, so their words say whose they are.
      */
     private static final int CALLS_BEFORE_SHARING = 100;
 
     private static final int CROWD = 4;
     private static final String SHARED_KEY = "crowd";
+    private static final String SIGNED = ":";
 
     /** How long a journal is seen without a leader, with every node that can be running, before loss is accepted. */
     private static final long PATIENCE = 8 * World.SECOND;
@@ -35,6 +36,7 @@ final class Operator {
     private final SimulatedCluster cluster;
     private final World world;
     private final Set<String> spentKeys = new HashSet<>();
+    private final Set<String> confirmedSpeakers = new HashSet<>();
     private int topics;
     private int calls;
     private int keysMade;
@@ -89,6 +91,7 @@ final class Operator {
         Topic topic = world.oneOf(cluster.partitions()).topic();
         boolean shares = calls++ >= CALLS_BEFORE_SHARING && keysMade - spentKeys.size() >= CROWD;
         String key = shares ? SHARED_KEY : "call" + keysMade++;
+        String speaker = shares ? calls + SIGNED : "";
         // Every command rewrites all of a topic's settings, so they mustn't pile up.
         List<String> spent = topic.settings().keySet().stream()
                 .filter(spentKeys::contains)
@@ -96,16 +99,18 @@ final class Operator {
                 .toList();
         List<AdminCommand> commands = IntStream.rangeClosed(1, LARGE_CALL_COMMANDS)
                 .<AdminCommand>mapToObj(i -> new AdminCommand.ConfigureTopic(
-                        topic.number(), Map.of(key, "" + i), i == 1 ? spent : List.of()))
+                        topic.number(), Map.of(key, speaker + i), i == 1 ? spent : List.of()))
                 .toList();
         if (node.isRunning()) {
             node.broker().administer(commands, 5000).thenAccept(results -> {
-                if (shares) {
-                    return;
-                }
-                if (results.stream().allMatch(AdminResult::isOk)) {
+                boolean isConfirmed = results.stream().allMatch(AdminResult::isOk);
+                if (isConfirmed && shares) {
+                    confirmedSpeakers.add(speaker);
+                    checkSharedSetting(topic.number());
+                    world.after(World.SECOND, () -> checkSharedSetting(topic.number()));
+                } else if (isConfirmed) {
                     world.after(World.SECOND, () -> checkSetting(topic.number(), key));
-                } else {
+                } else if (!shares) {
                     spentKeys.add(key);
                 }
             });
@@ -122,6 +127,17 @@ final class Operator {
                     key, topic, topic.settings().get(key));
         }
         spentKeys.add(key);
+    }
+
+    /** Another call may have spoken since, but no confirmed one may be caught short of its last word. */
+    private void checkSharedSetting(long number) {
+        if (cluster.consensus.committed().catalog().topic(number) instanceof Topic topic) {
+            String[] said = topic.settings().getOrDefault(SHARED_KEY, "").split(SIGNED);
+            if (said.length < 2
+                    || (confirmedSpeakers.contains(said[0] + SIGNED) && !said[1].equals("" + LARGE_CALL_COMMANDS))) {
+                throw world.violation("a confirmed call left %s of %s at %s", SHARED_KEY, topic, List.of(said));
+            }
+        }
     }
 
     void addNode() {
