@@ -17,6 +17,4 @@ event loop's small budget would have refused honest members with some hundreds o
 
 **Cost.** Those two steps screen the bytes and parse them once more. A group whose stored bytes are refused stays classic.
 
-The budget can't be much smaller: 827 topics named by date take 78 million of its 100 million steps. A step that uses it all took 0.7 s.
-That grows with the square of the quota, hence the cap, so one member with several thousand densely numbered topics may now be refused
-an upgrade that would have stopped all groups for many seconds. Its group can still change protocol while it is empty.
+That budget refused some honest members, and let others hold the thread for 0.7 s. [The tables now have a secret hash](names-that-held-the-coordinator.md), and need none.

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.SecureServer.errorsIn;
 
 import java.io.IOException;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,6 +32,9 @@ class MemberBytesTest {
     private static final byte[] PLAIN = Members.subscription(LOOT, List.of(), true);
     private static final List<String> EQUAL_KEYS = Collections.nCopies(14_000, "");
 
+    private static final long MOST_MILLIS = 100;
+
+    private final ThreadCosts costs = new ThreadCosts();
     private final SecureServer node = new SecureServer();
     private final Topic loot = node.broker.createTopic(LOOT, 1);
     private final RawClient mallory = node.connectAs("mallory");
@@ -65,20 +73,80 @@ class MemberBytesTest {
         assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.GROUP_ID_NOT_FOUND);
     }
 
-    @Test
-    void norIsOneWhoseNamesShareASlot() {
-        var synced = group.lead("consumer", PLAIN, Members.assignment(Members.inOneSlot("mallory.", 1620)));
+    @ParameterizedTest
+    @ValueSource(longs = {1000, 5000})
+    void oneWhoseNamesShareASlotIsUpgradedAsCheaplyAsAnyOther(long quota) {
+        node.setQuotas("mallory", Map.of(Quota.PARTITIONS, quota));
 
-        assertThat(errorsIn(synced)).isEmpty();
-        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.INVALID_REQUEST);
+        assertUpgradedCheaply(Members.inOneSlot("mallory.", 1620));
     }
 
     @Test
-    void evenIfItsTenantHasALargeQuota() {
-        node.setQuotas("mallory", Map.of(Quota.PARTITIONS, 5000L));
-        group.lead("consumer", PLAIN, Members.assignment(Members.inOneSlot("mallory.", 1620)));
+    void soIsAMemberWithThousandsOfDenselyNumberedTopics() {
+        node.setQuotas("mallory", Map.of(Quota.PARTITIONS, 10_000L));
 
-        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.INVALID_REQUEST);
+        assertUpgradedCheaply(IntStream.range(0, 4211)
+                .mapToObj(i -> "mallory." + Integer.toString(i, 36))
+                .toList());
+    }
+
+    @Test
+    void andOneWhoseTopicsAreNamedByDate() {
+        assertUpgradedCheaply(Stream.iterate(LocalDate.of(2020, 1, 1), day -> day.plusDays(1))
+                .limit(827)
+                .map(day -> "mallory." + day)
+                .toList());
+    }
+
+    /** No request names them, so there is nothing to screen: the coordinator fills the table from its own records. */
+    @Test
+    void topicsThatShareASlotAreAssignedCheaplyToAClassicMemberAmongNewerOnes() {
+        var topics = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "mallory." + Integer.toString(i * 31, 36))
+                // A table that grows passes through this size.
+                .filter(name -> (31 + name.hashCode() & Integer.MAX_VALUE) % 1535 == 0)
+                .limit(900)
+                .toList();
+        topics.forEach(topic -> node.broker.createTopic(topic, 1));
+        byte[] subscription = Members.subscription(topics);
+        JoinGroupResponseData first = group.join("consumer", subscription);
+        group.sync(first, new byte[0]);
+        assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.NONE);
+        Predicate<JoinGroupResponseData> syncsAll = joined -> group.sync(joined, new byte[0]).assignment().length
+                > topics.size() * topics.getFirst().length();
+        TestServer.await("it has them all", () -> syncsAll.test(group.join(first.memberId(), "consumer", subscription)));
+        JoinGroupResponseData last = group.join(first.memberId(), "consumer", subscription);
+
+        assertCheap(_ -> () -> assertThat(last).matches(syncsAll));
+    }
+
+    /** Each has too few copies to be refused, but together they would run into each other. */
+    @Test
+    void namesThatAreEachRepeatedAreReadCheaply() {
+        var owned = IntStream.range(0, 4800)
+                .mapToObj(i -> "mallory." + Integer.toString(i % 80 * 7919, 36))
+                .toList();
+        byte[] subscription = Members.subscriptionOwningOneOfEach(owned);
+        group.joinInNewerProtocol();
+
+        assertCheap(_ -> () -> assertThat(errorsIn(group.join("consumer", subscription))).isEmpty());
+    }
+
+    private void assertUpgradedCheaply(List<String> topics) {
+        assertCheap(attempt -> {
+            var fresh = new Members(mallory, "mallory.group" + attempt, loot);
+            fresh.lead("consumer", Members.subscription(LOOT, topics, true), Members.assignment(topics));
+            return () -> assertThat(fresh.joinInNewerProtocol()).isEqualTo(Errors.NONE);
+        });
+    }
+
+    /** The first tries also pay for loading and interpreting code. */
+    private void assertCheap(IntFunction<Runnable> prepare) {
+        List<Long> millis = new ArrayList<>();
+        while (millis.size() < 6 && millis.stream().allMatch(each -> each > MOST_MILLIS)) {
+            millis.add(costs.of(prepare.apply(millis.size())).sharedMillis());
+        }
+        assertThat(millis).anyMatch(each -> each <= MOST_MILLIS);
     }
 
     @Test

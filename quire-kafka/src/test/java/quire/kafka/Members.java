@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -36,7 +37,12 @@ final class Members {
     }
 
     JoinGroupResponseData join(String protocolType, byte[] metadata) {
+        return join("", protocolType, metadata);
+    }
+
+    JoinGroupResponseData join(String memberId, String protocolType, byte[] metadata) {
         var request = new JoinGroupRequestData()
+                .setMemberId(memberId)
                 .setGroupId(group)
                 .setSessionTimeoutMs(600_000)
                 .setRebalanceTimeoutMs(600_000)
@@ -83,6 +89,19 @@ final class Members {
         putName(out, topic).putInt(-1).putInt(owned.size());
         owned.forEach(name -> putName(out, name).putInt(0));
         return bytesOf(isWhole ? out.putInt(-1) : out);
+    }
+
+    static byte[] subscription(List<String> topics) {
+        ByteBuffer out = roomFor(topics).putShort((short) 0).putInt(topics.size());
+        topics.forEach(name -> putName(out, name));
+        return bytesOf(out.putInt(-1));
+    }
+
+    /** No partition is named twice, even if its topic is. */
+    static byte[] subscriptionOwningOneOfEach(List<String> owned) {
+        ByteBuffer out = roomFor(owned).putShort((short) 1).putInt(0).putInt(-1).putInt(owned.size());
+        IntStream.range(0, owned.size()).forEach(i -> putName(out, owned.get(i)).putInt(1).putInt(i));
+        return bytesOf(out);
     }
 
     /** Of each topic's first partition. */

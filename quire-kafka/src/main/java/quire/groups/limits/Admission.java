@@ -25,7 +25,6 @@ import org.apache.kafka.coordinator.group.modern.consumer.ResolvedRegularExpress
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
 import quire.model.Catalog;
-import quire.model.Quota;
 import quire.model.Topic;
 
 /**
@@ -114,7 +113,7 @@ public final class Admission {
         long bytes = Footprint.ofClassicMember(request.protocols());
         if (group instanceof ConsumerGroup modern && !modern.isEmpty()) {
             List<String> topics = sizes.topicsOf(request.protocols());
-            classicMembers(caller).checkJoin(request.protocols());
+            new ClassicMembers(caller).checkJoin(request.protocols());
             ConsumerGroupMember known = memberOf(modern, request.memberId(), request.groupInstanceId());
             sizes.checkSubscription(modern, known, topics, "");
             admitMember(known == null, memberRecordBytes(bytes) + topicBytes(modern, topics));
@@ -163,7 +162,7 @@ public final class Admission {
         long bytes = 0;
         if (group instanceof ClassicGroup classic) {
             bytes += sizes.checkUpgrade(classic);
-            classicMembers(caller).checkUpgrade(classic);
+            new ClassicMembers(caller).checkUpgrade(classic);
         }
         if (modern == null || joining || topics != null || pattern != null || request.rackId() != null) {
             sizes.checkSubscription(modern, known, topics, pattern);
@@ -191,10 +190,6 @@ public final class Admission {
             bytes += added.isEmpty() ? 0 : memberRecordBytes(lengthOf(added)) + topicBytes(modern, added);
         }
         return bytes == 0 || memory.hasRoomForUpkeep(tenant, bytes);
-    }
-
-    private ClassicMembers classicMembers(Caller caller) {
-        return new ClassicMembers(caller, memory.limit(tenant, Quota.PARTITIONS));
     }
 
     private void admitMember(boolean isNew, long bytes) {

@@ -15,7 +15,6 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import quire.kafka.Caller;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.MemberBytes;
-import quire.model.Quota;
 
 /**
  * Stands before the two steps at which the library parses classic members' bytes in full, and looks their topics up. The
@@ -23,24 +22,17 @@ import quire.model.Quota;
  * or names a topic that isn't the caller's, never reaches the library. Each method throws the error for the client.
  */
 final class ClassicMembers {
-    /** Crowded names get an allowance that grows with the square of this, on a thread that all tenants share. */
-    private static final long MOST_PARTITIONS = 2000;
-
     private final Caller caller;
-    private final long partitions;
 
-    ClassicMembers(Caller caller, long partitionsQuota) {
+    ClassicMembers(Caller caller) {
         this.caller = caller;
-        partitions = caller.isUnrestricted() && partitionsQuota == Quota.UNLIMITED
-                ? Long.MAX_VALUE
-                : Math.clamp(partitionsQuota, Quota.PARTITIONS.builtIn(), MOST_PARTITIONS);
     }
 
     /** For one that joins a group of the consumer protocol. The library reads its first protocol. */
     void checkJoin(JoinGroupRequestProtocolCollection protocols) {
         if (!protocols.isEmpty()) {
             checkSubscription(
-                    new MemberBytes(partitions), protocols.iterator().next(), Errors.INCONSISTENT_GROUP_PROTOCOL);
+                    new MemberBytes(), protocols.iterator().next(), Errors.INCONSISTENT_GROUP_PROTOCOL);
         }
     }
 
@@ -50,8 +42,8 @@ final class ClassicMembers {
             // The library refuses these unread.
             return;
         }
-        var subscriptions = new MemberBytes(partitions);
-        var assignments = new MemberBytes(partitions);
+        var subscriptions = new MemberBytes();
+        var assignments = new MemberBytes();
         for (ClassicGroupMember member : group.allMembers()) {
             if (member.assignment().length > 0) {
                 read(assignments, new ConsumerProtocolAssignment(), member.assignment(), Errors.GROUP_ID_NOT_FOUND)

@@ -5,18 +5,16 @@ import java.util.Set;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import quire.model.Quota;
 
 /**
  * The subscriptions or the assignments of a classic group's members, which one step is about to parse. They travel as
  * opaque bytes, and are a consumer's only in some groups, so they can't be refused for their form when they arrive.
  */
 public final class MemberBytes {
-    private final KeyBudget budget;
-
-    /** @param partitions how many the members may have between them, or {@link Long#MAX_VALUE} */
-    public MemberBytes(long partitions) {
-        budget = KeyBudget.of(0, partitions);
-    }
+    /** Under a secret hash, no names can crowd a table. */
+    private final KeyBudget budget =
+            KeyBudget.of(0, MemberTables.rehash() ? Long.MAX_VALUE : Quota.PARTITIONS.builtIn());
 
     /**
      * Reads the bytes as the coordinator will, but only once they have passed the screen.
