@@ -169,6 +169,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
 - [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)
 - [A listing of groups left groups out](listing-leaves-groups-out.md)
+- [Names that held the coordinator](names-that-held-the-coordinator.md)
+- [Consumers on a slow link were cut off](slow-readers-cut-off.md)
 - [A departed producer's writes were thrown away](departed-producers-writes-dropped.md)
 - [Producers on a slow link were cut off](slow-producers-cut-off.md)
 - [Describing 150,000 topics never returned](describing-all-topics-hangs.md)

@@ -8,20 +8,34 @@
 **Fix.** A node can fetch a shard's groups from its coordinator (`ShardListings`, over two new kinds of message), which answers only once its
 followers have confirmed it. The Java client merges answers by name, so every node gives it every shard. Each answer is complete or refused, and no clock is involved.
 
-**What can't be done.** librdkafka and kafkajs join the answers end to end, and would show each group thirty times. Fixed shares don't help: a share
-whose node is down must go to another, and no node knows which nodes a client is asking, or since when. So for them no rule is free of both timing and
-lasting repeats. They get the shards that the node leads, is to get back, or has served in the last minute. A listing that takes longer can still miss
-one, and so can one during which a stand-in restarts, or a node that the client doesn't know is elected. That is a known issue.
+librdkafka and kafkajs join the answers end to end, and would show each group thirty times. For every client but Java's, a shard is listed by its
+journal's preferred leader, its home, whoever coordinates it (`ListingShares`). The home never leaves it out. So a listing that asks the home is complete or refused,
+however slow it is and whatever restarts or is handed over meanwhile. While the home is down, clients aren't told of it, and the coordinator stands in.
 
-**Repeats.** After one restart, both librdkafka and kafkajs listed 40 groups as 53. A node can't know whether the new coordinator's answer had a shard that
-has left it, so it now refuses librdkafka for that minute if the caller has groups there. An operator's are then refused for most of a rolling restart. A group that moves between two
-answers can still show twice. Refusing every client in this way was tried, and would cover kafkajs, which doesn't name itself. But the differential test
-then waits out that minute after each restart, and its one run, on starved cores, hardly agreed with Kafka, for reasons that weren't traced.
+When the home returns, or another node becomes the home, neither side knows which of them a client is asking. For a minute both refuse a caller that has groups there.
 
-librdkafka's older call, `rd_kafka_list_groups`, keeps only the outcome of the last answer. A node refuses after 2.5 s, so if a paused one answers later still, that call
-overlooks the refusal and leaves groups out. We read this in an old version of its source, and didn't try it.
+librdkafka's older call, `rd_kafka_list_groups`, keeps only the outcome of the last answer, so it can overlook a refusal. It does notice an answer that
+is missing, so it is left waiting instead.
 
-**Tests.** `GroupListingTest` and `FrontEndCallTest`.
+**Tests.** `GroupListingTest` and `FrontEndCallTest`. The differential test now fails on a group that two nodes list.
 
-**Cost.** With N nodes, a Java client's listing is N times the work and the bytes, and is refused while any node can't reach a coordinator. Other
-clients are refused, or can see a group twice, for a minute after it has moved. A listing no longer waits 200 ms, nor for a woken node's journals to return.
+**Cost.** With N nodes, a Java client's listing is N times the work and the bytes, and is refused while any node can't reach a coordinator. Other clients are
+refused for a minute after a node returns, and so for most of a rolling restart. The older call's connection is held up for as long. That call asks the node that
+listed a group to describe it, so while a node is drained its groups come with `NOT_COORDINATOR`.
+
+## What can't be done
+
+A request says neither which nodes its client is asking, nor since when. Take a cluster at rest. If a group is to be shown once, exactly one node lists it, and the
+others answer without it. A client that learnt of the nodes while that one was down asks only the others, at any later time, in the very same words. So it
+misses the group. The same goes for a listing that began before a group's home changed. The minute only decides how long we refuse rather than risk that. Without it we would have to refuse for
+ever, repeat groups for ever, or go on naming dead nodes to clients and list nothing while one is down.
+
+Within the minute, a client that doesn't know the home can still miss a group if two stand-ins take turns during its listing and the first restarts.
+
+A stand-in can't know whether the home answered just before it stopped, so a group can then be shown twice. Refusing for a minute after every failure would end that. We chose to list.
+
+## What failed
+
+- Each node listed the shards that it had served in the last minute. After one restart, librdkafka and kafkajs listed 40 groups as 53, and a slower listing missed some.
+- Refusing during that minute broke the differential test. It waited for a listing to work after each restart, and its members' sessions last 45 s. It now lists as the Java client does in that minute.
+- One node could give a tenant's whole list. That has the same limit when it is down, but then loses every group. And `rd_kafka_list_groups` would have nearly all of them described by the wrong node. We didn't build it.

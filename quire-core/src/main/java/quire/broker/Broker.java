@@ -119,6 +119,9 @@ public interface Broker {
         /** {@link #led} now gives something else for this journal. */
         default void leadershipChanged(int journal) {}
 
+        /** A node's or a journal's row has changed. */
+        default void topologyChanged() {}
+
         /** {@code before} is null for a new topic, and {@code after} for a deleted one. */
         default void topicChanged(@Nullable Topic before, @Nullable Topic after) {}
 

@@ -22,6 +22,7 @@ import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
 import quire.kafka.FrontDoor;
 import quire.kafka.Progress;
+import quire.kafka.screen.MemberTables;
 import quire.model.ByteReader;
 
 /** A node's share of the consumer groups. It starts no thread until some client in the cluster has used a group. */
@@ -39,6 +40,7 @@ public final class Groups implements AutoCloseable {
             Duration expiryCheckInterval,
             long memoryBytes,
             LongSupplier nanoClock) {
+        MemberTables.rehash();
         memory = new GroupMemory(
                 broker.cluster().catalog().tenants(), memoryBytes, () -> Shards.nodesStoodInFor(broker));
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
@@ -57,7 +59,7 @@ public final class Groups implements AutoCloseable {
                         new MembershipApis(coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
-                                        CompleteListing.watch(broker, listings, nanoClock),
+                                        new CompleteListing(broker, listings, nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)

@@ -19,8 +19,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.groups.api.CompleteListing;
+import quire.groups.api.ListingShares;
 import quire.groups.coordinator.Shards;
 import quire.kafka.Caller;
 import quire.kafka.InMemoryBroker;
@@ -51,12 +54,13 @@ class GroupListingTest {
     @Test
     void noNodeListsWhileAShardHasNoCoordinator() {
         groups.commit(5);
-        giveShardToOtherNode();
-        assertThat(listed()).containsExactly(GROUP);
+        giveShardToOtherNodeLongAgo();
+        assertThat(listed()).as("the other node lists it").isEmpty();
 
         broker.setLeader(groups.journal(), JournalRow.NOBODY);
-        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+        assertRefused();
 
+        setOtherNode(NodeInfo.Liveness.FENCED);
         groups.regainLeadership();
         assertThat(listed()).containsExactly(GROUP);
     }
@@ -64,11 +68,12 @@ class GroupListingTest {
     @Test
     void aNodeThatHasYetToHearOfItsElectionDoesNotLeaveTheShardOut() {
         groups.commit(5);
-        giveShardToOtherNode();
+        giveShardToOtherNodeLongAgo();
         listed();
         broker.synced = new CompletableFuture<>();
 
         CompletableFuture<ListGroupsResponseData> listing = tryList();
+        setOtherNode(NodeInfo.Liveness.FENCED);
         broker.elect(groups.journal());
         broker.synced.complete(true);
 
@@ -85,46 +90,90 @@ class GroupListingTest {
         assertThat(listed()).containsExactly(GROUP);
     }
 
+    /** The other node answered before it got the shard, and this one is asked much later. */
     @Test
-    void itListsThatShardIfTheNewCoordinatorAnswers() {
-        giveShardToOtherNode();
+    void anotherClientsListingThatTakesOverAMinuteIsCompleteToo() {
+        handOver();
+        groups.skipped = Duration.ofDays(1);
 
         assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
-    void soDoesANodeThatHasBeenDrained() {
+    void soIsOneThatAsksADrainedNode() {
         broker.change(new Change.PutNode(self().with(NodeInfo.Duty.MAINTENANCE)));
-        groups.loseLeadership();
-        reachOtherNode();
+        handOver();
+        groups.skipped = Duration.ofDays(1);
 
         assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
-    void andOneThatIsStopping() {
-        broker.change(new Change.PutNode(self().with(NodeInfo.Liveness.STOPPING)));
-        groups.loseLeadership();
-        reachOtherNode();
-
-        assertThat(listed()).containsExactly(GROUP);
-    }
-
-    @Test
-    void andARestartedNodeBeforeItsShardsAreBack() {
+    void orARestartedOneBeforeItsShardsAreBack() {
         groups.loseLeadership();
         groups.restart();
         reachOtherNode();
+        assertRefused("the client may have its stand-in's answer");
 
+        groups.skipped = Duration.ofDays(1);
         assertThat(listed()).containsExactly(GROUP);
     }
 
     @Test
-    void aClientThatDoesNotMergeGetsEachGroupFromOneNodeOnceShardsHaveSettled() {
-        giveShardToOtherNode();
-        groups.skipped = CompleteListing.CLIENT_TIMEOUT;
+    void aStoppingNodeNeitherLeavesItsShardOutNorListsItBesideItsStandIn() {
+        broker.change(new Change.PutNode(self().with(NodeInfo.Liveness.STOPPING)));
+        handOver();
+        groups.skipped = Duration.ofDays(1);
+
+        assertRefused();
+    }
+
+    @Test
+    void aNodeThatIsHandedAShardLeavesItToItsHome() {
+        groups.commit(5);
+        giveShardToOtherNodeLongAgo();
+        groups.regainLeadership();
 
         assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void aStandInListsAShardAtOnceAndIsInDoubtOnceItsHomeIsBack() {
+        standIn();
+        assertThat(listed()).containsExactly(GROUP);
+
+        setOtherNode(NodeInfo.Liveness.LIVE);
+        assertRefused();
+
+        groups.loseLeadership();
+        groups.skipped = groups.skipped.plus(ListingShares.CLIENT_TIMEOUT);
+        assertThat(listed()).isEmpty();
+    }
+
+    /** It learnt of the nodes while the other was down. This node can't tell it from one that asks both. */
+    @Test
+    @ExpectedToFail
+    void aClientThatHasNotHeardOfANodesReturnAfterAMinuteMissesNothing() {
+        standIn();
+        setOtherNode(NodeInfo.Liveness.LIVE);
+        groups.loseLeadership();
+        new GroupRequests(other).awaitAllShards();
+        groups.skipped = groups.skipped.plus(ListingShares.CLIENT_TIMEOUT);
+
+        var answer =
+                eventually(() -> tryList().join(), it -> it.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(answer).matches(it -> it.errorCode() != 0 || !it.groups().isEmpty());
+    }
+
+    /** Only refusing such clients for a minute after every failure would end this. */
+    @Test
+    @ExpectedToFail
+    void aGroupIsListedOnceThoughItsHomeFailsJustAfterAnswering() {
+        standIn();
+
+        var answer =
+                eventually(() -> tryList().join(), it -> it.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(answer.groups()).isEmpty();
     }
 
     @Test
@@ -142,7 +191,7 @@ class GroupListingTest {
     void anotherNodeListsOnlyTheCallersGroups() {
         Stream.of(broker, other.broker).forEach(each -> each.change(new Change.PutTenant(ACME)));
         other.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(other.neighbour("rival")), 9);
-        giveShardToOtherNode();
+        handOver();
         groups.principal = Caller.tenant(
                         "acme", ACME, broker.cluster().catalog().tenants())
                 .principal();
@@ -164,31 +213,40 @@ class GroupListingTest {
         assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
     }
 
-    /** The other node answered before it got the shard, and this one is asked over a minute later. */
-    @Test
-    @ExpectedToFail
-    void anotherClientsListingThatTakesOverAMinuteIsCompleteToo() {
+    @ParameterizedTest
+    @ValueSource(strings = {"", "librdkafka"})
+    void aGroupThatHasJustMovedIsListedOnceForAnyClient(String software) {
+        groups.clientSoftware = software;
+        // A refusal because shards are still loading would list nothing too.
+        Stream.of(groups, other).forEach(node -> new GroupRequests(node).awaitAllShards());
         giveShardToOtherNode();
-        groups.skipped = CompleteListing.CLIENT_TIMEOUT;
+        assertRefused("its new home may list it too");
 
-        assertThat(listed()).containsExactly(GROUP);
-    }
-
-    @Test
-    void librdkafkaIsRefusedRatherThanGivenAGroupThatItsNewCoordinatorMayListToo() {
-        groups.clientSoftware = "librdkafka";
-        giveShardToOtherNode();
-        assertThat(tryList().join().errorCode()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
-
-        groups.skipped = CompleteListing.CLIENT_TIMEOUT;
+        groups.skipped = ListingShares.CLIENT_TIMEOUT;
         assertThat(listed()).isEmpty();
     }
 
     @Test
-    void butNotIfItHasNoGroupInThatShard() {
+    void librdkafkasOlderCallIsLeftWaitingSinceALaterAnswerWouldHideARefusal() {
+        groups.clientSoftware = "confluent-kafka-python";
+        giveShardToOtherNode();
+
+        var older = groups.send(new ListGroupsRequestData(), 0);
+        assertRefused();
+        assertRefused();
+        assertThat(older).isNotDone();
+
+        groups.skipped = ListingShares.CLIENT_TIMEOUT;
+        assertThat(older).as("waiting ends no doubt").failsWithin(Duration.ofSeconds(30));
+        assertThat(older).isCompletedExceptionally();
+    }
+
+    @Test
+    void aClientIsNotRefusedForAShardInWhichItHasNoGroup() {
         groups.clientSoftware = "librdkafka";
         String local = groupOfAnotherJournal();
         groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(local), 9);
+        makeOtherNodeHome();
         groups.loseLeadership();
         broker.otherFrontEnd = other.broker.ownFrontEnd;
 
@@ -196,18 +254,8 @@ class GroupListingTest {
     }
 
     @Test
-    @ExpectedToFail
-    void aGroupThatHasJustMovedIsListedOnceForAnyClient() {
-        // A refusal because shards are still loading would list nothing too.
-        Stream.of(groups, other).forEach(node -> new GroupRequests(node).awaitAllShards());
-        giveShardToOtherNode();
-
-        assertThat(tryList().join().groups()).as("its new coordinator lists it").isEmpty();
-    }
-
-    @Test
     void noNodeListsWhileItsConnectionsToACoordinatorAreBroken() {
-        giveShardToOtherNode();
+        giveShardToOtherNodeLongAgo();
         listed();
         broker.suspect(GroupsFixture.OTHER_NODE);
 
@@ -231,10 +279,43 @@ class GroupListingTest {
         assertThat(listed()).containsExactly(neighbour);
     }
 
+    private void assertRefused() {
+        assertRefused("the listing");
+    }
+
+    private void assertRefused(String why) {
+        assertThat(tryList().join().errorCode()).as(why).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE.code());
+    }
+
+    private void standIn() {
+        groups.commit(5);
+        giveShardToOtherNodeLongAgo();
+        setOtherNode(NodeInfo.Liveness.FENCED);
+        groups.regainLeadership();
+    }
+
+    private void setOtherNode(NodeInfo.Liveness liveness) {
+        NodeInfo node = Objects.requireNonNull(broker.cluster().topology().node(GroupsFixture.OTHER_NODE));
+        broker.change(new Change.PutNode(node.with(liveness)));
+    }
+
+    private void giveShardToOtherNodeLongAgo() {
+        giveShardToOtherNode();
+        groups.skipped = ListingShares.CLIENT_TIMEOUT;
+    }
+
     private void giveShardToOtherNode() {
+        makeOtherNodeHome();
+        handOver();
+    }
+
+    private void makeOtherNodeHome() {
         JournalRow row = broker.cluster().topology().journal(groups.journal());
         broker.change(new Change.PutJournal(
                 row.withReplicas(List.of(GroupsFixture.OTHER_NODE, InMemoryBroker.NODE), JournalRow.NOBODY)));
+    }
+
+    private void handOver() {
         groups.loseLeadership();
         reachOtherNode();
     }

@@ -430,5 +430,6 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
         cluster.apply(
                 new ChangeSet(cluster.version() + 1, List.of(change)),
                 (before, after) -> listeners.forEach(listener -> listener.topicChanged(before, after)));
+        listeners.forEach(Listener::topologyChanged);
     }
 }

@@ -15,7 +15,6 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -112,9 +111,11 @@ class MemberBytesTest {
         JoinGroupResponseData first = group.join("consumer", subscription);
         group.sync(first, new byte[0]);
         assertThat(group.joinInNewerProtocol()).isEqualTo(Errors.NONE);
-        Predicate<JoinGroupResponseData> syncsAll = joined -> group.sync(joined, new byte[0]).assignment().length
-                > topics.size() * topics.getFirst().length();
-        TestServer.await("it has them all", () -> syncsAll.test(group.join(first.memberId(), "consumer", subscription)));
+        Predicate<JoinGroupResponseData> syncsAll =
+                joined -> group.sync(joined, new byte[0]).assignment().length
+                        > topics.size() * topics.getFirst().length();
+        TestServer.await(
+                "it has them all", () -> syncsAll.test(group.join(first.memberId(), "consumer", subscription)));
         JoinGroupResponseData last = group.join(first.memberId(), "consumer", subscription);
 
         assertCheap(_ -> () -> assertThat(last).matches(syncsAll));
@@ -129,7 +130,8 @@ class MemberBytesTest {
         byte[] subscription = Members.subscriptionOwningOneOfEach(owned);
         group.joinInNewerProtocol();
 
-        assertCheap(_ -> () -> assertThat(errorsIn(group.join("consumer", subscription))).isEmpty());
+        assertCheap(_ ->
+                () -> assertThat(errorsIn(group.join("consumer", subscription))).isEmpty());
     }
 
     private void assertUpgradedCheaply(List<String> topics) {

@@ -100,7 +100,8 @@ final class Members {
     /** No partition is named twice, even if its topic is. */
     static byte[] subscriptionOwningOneOfEach(List<String> owned) {
         ByteBuffer out = roomFor(owned).putShort((short) 1).putInt(0).putInt(-1).putInt(owned.size());
-        IntStream.range(0, owned.size()).forEach(i -> putName(out, owned.get(i)).putInt(1).putInt(i));
+        IntStream.range(0, owned.size())
+                .forEach(i -> putName(out, owned.get(i)).putInt(1).putInt(i));
         return bytesOf(out);
     }
 

@@ -281,6 +281,7 @@ public final class Engine implements Broker {
         topology = cluster.topology();
         if (!topology.equals(before)) {
             host.topologyChanged(topology);
+            listeners.topologyChanged();
             telemetry.failovers().onMetadata(before, topology, host.elapsedNanos());
             alignJournals();
             if (status.state() == ServingState.STARTING) {

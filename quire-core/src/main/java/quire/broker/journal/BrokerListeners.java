@@ -33,6 +33,11 @@ public final class BrokerListeners implements Broker.Listener {
     }
 
     @Override
+    public void topologyChanged() {
+        all.forEach(Broker.Listener::topologyChanged);
+    }
+
+    @Override
     public void topicChanged(@Nullable Topic before, @Nullable Topic after) {
         all.forEach(listener -> listener.topicChanged(before, after));
     }

@@ -31,8 +31,7 @@ final class ClassicMembers {
     /** For one that joins a group of the consumer protocol. The library reads its first protocol. */
     void checkJoin(JoinGroupRequestProtocolCollection protocols) {
         if (!protocols.isEmpty()) {
-            checkSubscription(
-                    new MemberBytes(), protocols.iterator().next(), Errors.INCONSISTENT_GROUP_PROTOCOL);
+            checkSubscription(new MemberBytes(), protocols.iterator().next(), Errors.INCONSISTENT_GROUP_PROTOCOL);
         }
     }
 

@@ -380,7 +380,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         long stall = loop.config.limits().stallTimeout().toSeconds();
         long scarceStall = Math.min(stall, SCARCE_STALL_SECONDS);
         if (outbox.secondsSlowerThan(LEAST_BYTES_PER_SECOND) > stall
- || (share.replies().isExhausted() && outbox.stalledSeconds() > scarceStall)) {
+                || (share.replies().isExhausted() && outbox.stalledSeconds() > scarceStall)) {
             return true;
         }
         long waited = loop.seconds() - waitingSinceSeconds;

@@ -60,7 +60,8 @@ public final class MemberTables {
 
     private static boolean rehash(String entry) {
         try (InputStream in = ApiMessageType.class.getResourceAsStream(entry + ".class")) {
-            ClassModel original = ClassFile.of().parse(Objects.requireNonNull(in).readAllBytes());
+            ClassModel original =
+                    ClassFile.of().parse(Objects.requireNonNull(in).readAllBytes());
             MethodHandles.privateLookupIn(ApiMessageType.class, MethodHandles.lookup())
                     .defineClass(withSecretHash(original));
             return true;
@@ -76,7 +77,8 @@ public final class MemberTables {
         ClassDesc self = entry.thisClass().asSymbol();
         ClassDesc tables = ClassDesc.of(MemberTables.class.getName());
         var saltWhenParsed = ClassTransform.transformingMethodBodies(
-                method -> method.methodName().equalsString(INIT_NAME) && method.methodTypeSymbol().parameterCount() > 0,
+                method -> method.methodName().equalsString(INIT_NAME)
+                        && method.methodTypeSymbol().parameterCount() > 0,
                 new CodeTransform() {
                     @Override
                     public void atStart(CodeBuilder code) {
@@ -88,16 +90,21 @@ public final class MemberTables {
                         code.with(original);
                     }
                 });
-        var dropHash = ClassTransform.dropping(
-                part -> part instanceof MethodModel method && method.methodName().equalsString("hashCode"));
+        var dropHash = ClassTransform.dropping(part ->
+                part instanceof MethodModel method && method.methodName().equalsString("hashCode"));
         var addHash = ClassTransform.endHandler(built -> built.withField("salt", CD_int, ClassFile.ACC_PRIVATE)
-                .withMethodBody("hashCode", RETURNS_INT, ClassFile.ACC_PUBLIC, code -> code.aload(0)
-                        .getfield(self, "topic", CD_String)
-                        .invokestatic(tables, "hash", MethodTypeDesc.of(CD_int, CD_String))
-                        .aload(0)
-                        .getfield(self, "salt", CD_int)
-                        .iadd()
-                        .ireturn()));
-        return ClassFile.of().transformClass(entry, saltWhenParsed.andThen(dropHash).andThen(addHash));
+                .withMethodBody(
+                        "hashCode",
+                        RETURNS_INT,
+                        ClassFile.ACC_PUBLIC,
+                        code -> code.aload(0)
+                                .getfield(self, "topic", CD_String)
+                                .invokestatic(tables, "hash", MethodTypeDesc.of(CD_int, CD_String))
+                                .aload(0)
+                                .getfield(self, "salt", CD_int)
+                                .iadd()
+                                .ireturn()));
+        return ClassFile.of()
+                .transformClass(entry, saltWhenParsed.andThen(dropHash).andThen(addHash));
     }
 }

@@ -24,7 +24,6 @@ enum ListedDifference {
             "Produce .*errorCode",
             it -> it.is("NONE", "OUT_OF_ORDER_SEQUENCE_NUMBER|NOT_ENOUGH_REPLICAS")
                     && "true".equals(it.kafkaFacts().get(it.beside("newProducer")))),
-    EARLY_BATCHES("Produce .*errorCode", it -> it.is("OUT_OF_ORDER_SEQUENCE_NUMBER", "NOT_ENOUGH_REPLICAS")),
     APPEND_TIME_OF_A_RETRY("Produce .*logAppendTimeMs", it -> it.quire().equals("-1")),
     BATCH_CUT_SHORT("Produce .*errorCode", it -> it.is("INVALID_RECORD", "CORRUPT_MESSAGE") && it.mentions("'cut'")),
     TWO_FAULTS(
@@ -64,7 +63,10 @@ enum ListedDifference {
     INHERITED_SETTINGS,
     PRODUCERS_OF_DELETED_MESSAGES,
     PASSED_OVER_PARTITIONS,
-    SESSIONS_BY_CONNECTION;
+    SESSIONS_BY_CONNECTION,
+
+    /** Nor does this. The client goes back to such a batch, and its second answer must be Kafka's. */
+    EARLY_BATCHES;
 
     private final Pattern field;
     private final Predicate<Mismatch> applies;

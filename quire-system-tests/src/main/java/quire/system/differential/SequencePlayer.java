@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.system.Await;
 import quire.system.differential.client.Namespace;
@@ -128,7 +129,17 @@ final class SequencePlayer implements AutoCloseable {
             List<ObjectNode> answers = quireService.nodes().stream()
                     .map(node -> quire.send(node, List.of(request)).getFirst())
                     .toList();
-            judge.compare(request, RequestSplitter.ANY, kafka.send(RequestSplitter.ANY, List.of(request)), answers);
+            List<ObjectNode> expected = kafka.send(RequestSplitter.ANY, List.of(request));
+            if (quireService.hasRestarted() && answers.stream().anyMatch(SequencePlayer::isInDoubt)) {
+                // That lasts for longer than members' sessions, so it can't be waited out. Each whole list must do
+                // instead.
+                for (int node : quireService.nodes()) {
+                    judge.compare(
+                            request, RequestSplitter.ANY, expected, List.of(quire.sendAsJavaClient(node, request)));
+                }
+            } else {
+                judge.compare(request, RequestSplitter.ANY, expected, answers);
+            }
             return;
         }
         splitter.split(request).forEach((wanted, part) -> {
@@ -144,6 +155,10 @@ final class SequencePlayer implements AutoCloseable {
                 enqueue(part);
             }
         });
+    }
+
+    private static boolean isInDoubt(ObjectNode listing) {
+        return listing.has("groups") && listing.path("errorCode").asInt() == Errors.COORDINATOR_NOT_AVAILABLE.code();
     }
 
     private int anyLane() {
@@ -175,9 +190,16 @@ final class SequencePlayer implements AutoCloseable {
             pipeline.add(RequestStep.of(ApiKeys.METADATA, 12, "{topics:[]}"));
             flush();
         } else if (part.body().has("sessionId")
+                || mayLeaveGap(part)
                 || SequenceClient.countFetches(pipeline) == SequenceClient.MAX_FETCHES) {
             flush();
         }
+    }
+
+    /** The client goes back only to the last request of a pipeline, since later ones could change the answer. */
+    private static boolean mayLeaveGap(RequestStep request) {
+        return request.body().findValues("sequence").stream()
+                .anyMatch(sequence -> sequence.asText().matches("gap|older"));
     }
 
     private void flush() {

@@ -48,6 +48,9 @@ final class Normaliser {
     private final ComparedService service;
     private final RequestStep request;
     private final Map<String, String> facts = new LinkedHashMap<>();
+    /** No two nodes may list the same. */
+    private final Set<String> listedGroups = new HashSet<>();
+
     private String topic = "";
     private int partition;
 
@@ -120,7 +123,7 @@ final class Normaliser {
     }
 
     private void items(String path, JsonNode items) {
-        Set<String> seen = new HashSet<>();
+        Set<String> seen = request.api() == ApiKeys.LIST_GROUPS ? listedGroups : new HashSet<>();
         // Members whose ids the client doesn't know may share a key, and come in any order.
         Comparator<JsonNode> order = Comparator.comparing(item -> item.has("memberId") ? text(item.toString()) : "");
         for (JsonNode item : items.valueStream().sorted(order).toList()) {

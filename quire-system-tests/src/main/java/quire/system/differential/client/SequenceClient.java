@@ -1,6 +1,7 @@
 package quire.system.differential.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -151,7 +152,47 @@ public final class SequenceClient implements AutoCloseable {
                 service.awaitMetadata();
             }
         }
+        if (bound.getLast().api() == ApiKeys.PRODUCE) {
+            goBack(pipe, bound.getLast(), answers.getLast());
+        }
         return answers;
+    }
+
+    /** Sends each batch that was called early once more, as a producer would, and keeps the second answer. */
+    private static void goBack(Pipe pipe, Pipe.Outgoing produce, ObjectNode answer) {
+        for (JsonNode topic : answer.path("responses")) {
+            for (JsonNode partition : Fields.partitions(topic)) {
+                if (partition.path("errorCode").asInt() == Errors.NOT_ENOUGH_REPLICAS.code()) {
+                    var again = new Pipe.Outgoing(
+                            produce.api(),
+                            produce.version(),
+                            produce.clientId(),
+                            only(topic, partition, produce.body()));
+                    JsonNode second = pipe.exchange(List.of(again)).getFirst();
+                    ((ObjectNode) partition)
+                            .setAll((ObjectNode) second.requiredAt("/responses/0/partitionResponses/0"));
+                }
+            }
+        }
+    }
+
+    private static JsonNode only(JsonNode topic, JsonNode partition, JsonNode produce) {
+        JsonNode body = produce.deepCopy();
+        String key = topic.has("name") ? "name" : "topicId";
+        var topics = (ArrayNode) Fields.topics(body);
+        topics.forEach(each -> ((ArrayNode) Fields.partitions(each))
+                .removeIf(sent ->
+                        sent.path("index").asInt() != partition.path("index").asInt()));
+        topics.removeIf(each -> !each.path(key).equals(topic.path(key))
+                || Fields.partitions(each).isEmpty());
+        return body;
+    }
+
+    public ObjectNode sendAsJavaClient(int lane, RequestStep request) {
+        return pipe(lane, "java")
+                .asJavaClient()
+                .exchange(List.of(bind(request, lane)))
+                .getFirst();
     }
 
     private Pipe pipeFor(int lane, List<RequestStep> requests) {

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -50,6 +51,16 @@ public final class Pipe implements AutoCloseable {
     public JsonNode ask(ApiMessage request, int version) {
         var question = new Outgoing(ApiKeys.forId(request.apiKey()), (short) version, "test", toJson(request, version));
         return exchange(List.of(question)).getFirst();
+    }
+
+    /** Quire gives that client every group from every node, even when their shares are in doubt after a restart. */
+    public Pipe asJavaClient() {
+        ask(
+                new ApiVersionsRequestData()
+                        .setClientSoftwareName("apache-kafka-java")
+                        .setClientSoftwareVersion("1"),
+                3);
+        return this;
     }
 
     /** Sends all in one write, and then reads their answers. */

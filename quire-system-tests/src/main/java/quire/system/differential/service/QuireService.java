@@ -18,6 +18,7 @@ public final class QuireService implements ComparedService {
     private static final int NODES = 3;
 
     private final TestCluster cluster;
+    private volatile boolean hasRestarted;
     private int restarts;
 
     public QuireService(Path directory) {
@@ -57,7 +58,12 @@ public final class QuireService implements ComparedService {
                 order.getFirst().kill();
             }
         }
+        hasRestarted = true;
         awaitService();
+    }
+
+    public boolean hasRestarted() {
+        return hasRestarted;
     }
 
     private void awaitService() {

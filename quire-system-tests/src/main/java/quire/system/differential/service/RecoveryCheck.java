@@ -16,7 +16,7 @@ final class RecoveryCheck {
         for (int node : nodes) {
             try (Pipe pipe = service.connect(node)) {
                 if (!succeeded(pipe.ask(new FindCoordinatorRequestData().setKey("any"), 3))
-                        || !succeeded(pipe.ask(new ListGroupsRequestData(), 0))) {
+                        || !succeeded(pipe.asJavaClient().ask(new ListGroupsRequestData(), 0))) {
                     return false;
                 }
                 JsonNode metadata = pipe.ask(new MetadataRequestData().setTopics(null), 12);

@@ -1,0 +1,95 @@
+package quire.groups.api;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import quire.broker.Broker;
+import quire.kafka.InternalTopics;
+import quire.model.JournalRow;
+import quire.model.NodeInfo;
+import quire.model.Topic;
+import quire.model.Topology;
+
+/**
+ * Says which node lists a shard's groups for a client that joins the nodes' answers end to end. It is the journal's
+ * preferred leader, its <em>home</em>, whoever coordinates the shard. That node never leaves the shard out, so a listing
+ * that asks it is complete or refused, however long it takes and whatever fails meanwhile.
+ *
+ * <p>Clients aren't told of a node that is down, so the coordinator then stands in. No node can tell whether a client has
+ * heard of the home's return, or of a new home, so for a while both sides are in doubt.
+ */
+public final class ListingShares implements Broker.Listener {
+    /** How long Kafka's clients go on with one call, unless told otherwise. */
+    public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
+
+    enum Share {
+        OURS,
+        ANOTHERS,
+        /** Listing it may repeat its groups, and leaving it out may lose them. */
+        IN_DOUBT
+    }
+
+    private final Broker broker;
+    private final LongSupplier nanoClock;
+    private final Map<Integer, Integer> listerByJournal = new HashMap<>();
+    private final Map<Integer, Long> changeNanosByJournal = new HashMap<>();
+
+    private ListingShares(Broker broker, LongSupplier nanoClock) {
+        this.broker = broker;
+        this.nanoClock = nanoClock;
+    }
+
+    public static ListingShares watch(Broker broker, LongSupplier nanoClock) {
+        var shares = new ListingShares(broker, nanoClock);
+        broker.listen(shares);
+        shares.topologyChanged();
+        return shares;
+    }
+
+    @Override
+    public synchronized void topologyChanged() {
+        Topic shards = broker.cluster().catalog().topic(InternalTopics.GROUPS);
+        Topology topology = broker.cluster().topology();
+        for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
+            note(topology.journal(shards.birthJournal(shard)), topology);
+        }
+    }
+
+    private void note(JournalRow row, Topology topology) {
+        int self = broker.nodeId();
+        int lister = listerOf(row, topology);
+        if (lister == JournalRow.NOBODY) {
+            return;
+        }
+        boolean isHome = row.preferredLeader() == self;
+        // A home that has just started finds the node that stood in for it still leading.
+        int before = listerByJournal.getOrDefault(row.id(), isHome ? row.leader() : lister);
+        if (before != lister && before != JournalRow.NOBODY && (before == self || (lister == self && isHome))) {
+            changeNanosByJournal.put(row.id(), nanoClock.getAsLong());
+        }
+        listerByJournal.put(row.id(), lister);
+    }
+
+    /** @param askedNanos when the request arrived, since waiting settles nothing about what its client knew */
+    synchronized Share of(JournalRow row, Topology topology, long askedNanos) {
+        int self = broker.nodeId();
+        boolean isLister = listerOf(row, topology) == self;
+        boolean isHome = row.preferredLeader() == self;
+        if (isLister && !isHome) {
+            return Share.OURS;
+        }
+        if (changeNanosByJournal.get(row.id()) instanceof Long changeNanos
+                && askedNanos - changeNanos < CLIENT_TIMEOUT.toNanos()) {
+            return Share.IN_DOUBT;
+        }
+        return isLister ? Share.OURS : isHome ? Share.IN_DOUBT : Share.ANOTHERS;
+    }
+
+    private static int listerOf(JournalRow row, Topology topology) {
+        return topology.node(row.preferredLeader()) instanceof NodeInfo home
+                        && home.liveness() == NodeInfo.Liveness.LIVE
+                ? home.id()
+                : row.leader();
+    }
+}
