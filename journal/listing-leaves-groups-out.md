@@ -15,12 +15,13 @@ however slow it is and whatever restarts or is handed over meanwhile. While the 
 When the home returns, or another node becomes the home, neither side knows which of them a client is asking. For a minute both refuse a caller that has groups there.
 
 librdkafka's older call, `rd_kafka_list_groups`, keeps only the outcome of the last answer, so it can overlook a refusal. It does notice an answer that
-is missing, so it is left waiting instead.
+is missing, so it is left waiting instead. It overlooks a broken connection too: when a node was killed, the others' confirmations waited for the failover,
+and their late answers hid the break. So a node now looks again if its share has changed by the time that it would answer.
 
 **Tests.** `GroupListingTest` and `FrontEndCallTest`. The differential test now fails on a group that two nodes list.
 
 **Cost.** With N nodes, a Java client's listing is N times the work and the bytes, and is refused while any node can't reach a coordinator. Other clients are
-refused for a minute after a node returns, and so for most of a rolling restart. The older call's connection is held up for as long. That call asks the node that
+refused for a minute after a node returns, and so for most of a rolling restart. The older call's connection is held up for up to twice as long. That call asks the node that
 listed a group to describe it, so while a node is drained its groups come with `NOT_COORDINATOR`.
 
 ## What can't be done

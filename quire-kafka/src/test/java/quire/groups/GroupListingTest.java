@@ -253,6 +253,24 @@ class GroupListingTest {
         assertThat(listed()).containsExactly(local);
     }
 
+    /** Its confirmation waits for a follower that has just died, which is just when that one's shards arrive. */
+    @Test
+    void aNodeLooksAgainIfAShardArrivesDuringItsLook() {
+        groups.commit(5);
+        giveShardToOtherNodeLongAgo();
+        listed();
+        var confirmation = new CompletableFuture<Boolean>();
+        broker.confirmed = confirmation;
+
+        CompletableFuture<ListGroupsResponseData> listing = tryList();
+        eventually(confirmation::getNumberOfDependents, waiting -> waiting > 0);
+        setOtherNode(NodeInfo.Liveness.FENCED);
+        groups.regainLeadership();
+        confirmation.complete(true);
+
+        assertThat(listing.join()).matches(it -> it.errorCode() != 0 || it.groups().size() == 1);
+    }
+
     @Test
     void noNodeListsWhileItsConnectionsToACoordinatorAreBroken() {
         giveShardToOtherNodeLongAgo();

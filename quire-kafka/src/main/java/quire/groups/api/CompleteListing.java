@@ -12,6 +12,7 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.groups.api.ListingShares.Share;
 import quire.groups.coordinator.Futures;
@@ -82,6 +83,23 @@ public final class CompleteListing {
 
     private CompletableFuture<List<ListedGroup>> gather(
             long askedNanos, RequestContext context, ListGroupsRequestData request) {
+        Map<Part, List<Integer>> plan = plan(askedNanos, context);
+        if (plan == null) {
+            return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
+        }
+        return Futures.all(plan.entrySet().stream()
+                        .map(each -> list(each.getKey(), each.getValue(), context, request))
+                        .toList())
+                // A confirmation waits for a follower that has just died, whose own answer the client may never get.
+                .thenComposeAsync(
+                        parts -> plan.equals(plan(askedNanos, context))
+                                ? CompletableFuture.completedFuture(parts.stream().flatMap(List::stream).toList())
+                                : Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE),
+                        context.executor());
+    }
+
+    /** The shards to list. Null while any at all has no coordinator. */
+    private @Nullable Map<Part, List<Integer>> plan(long askedNanos, RequestContext context) {
         Topic shards = directory.catalog().topic(InternalTopics.GROUPS);
         Topology topology = directory.topology();
         // This thread may have seen a change before the listeners were told.
@@ -92,7 +110,7 @@ public final class CompleteListing {
             JournalRow row = topology.journal(shards.birthJournal(shard));
             // Whoever's share it is, since any node may get it, and a client asks again only those that refuse.
             if (!hasCoordinator(row, topology)) {
-                return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
+                return null;
             }
             Share share = wantsAll ? Share.OURS : shares.of(row, topology, askedNanos);
             if (share != Share.ANOTHERS) {
@@ -101,10 +119,7 @@ public final class CompleteListing {
                         .add(shard);
             }
         }
-        return Futures.all(shardsByPart.entrySet().stream()
-                        .map(each -> list(each.getKey(), each.getValue(), context, request))
-                        .toList())
-                .thenApplyAsync(parts -> parts.stream().flatMap(List::stream).toList(), context.executor());
+        return shardsByPart;
     }
 
     private CompletableFuture<List<ListedGroup>> list(
