@@ -8,6 +8,7 @@ refusing honest names and waiting for them. The library also fills that table fr
 
 **Fix.** As a node starts, `MemberTables` defines the two classes of entries itself, from the codec's bytes but with a secret hash. Those three steps now take 6 to 25 ms.
 With only the secret, 40,000 entries that repeated each name 16 times still took 0.25 s, so parsed entries get a random salt too.
+What is left goes by size, about 0.1 s for each MiB, and a step that would read more than the 1 MiB that can be stored is now refused first.
 
 **Tests.** `MemberBytesTest`, which bounds the thread's CPU time.
 

@@ -268,7 +268,8 @@ class GroupListingTest {
         groups.regainLeadership();
         confirmation.complete(true);
 
-        assertThat(listing.join()).matches(it -> it.errorCode() != 0 || it.groups().size() == 1);
+        assertThat(listing.join())
+                .matches(it -> it.errorCode() != 0 || it.groups().size() == 1);
     }
 
     @Test

@@ -135,6 +135,18 @@ class MemberBytesTest {
                 () -> assertThat(errorsIn(group.join("consumer", subscription))).isEmpty());
     }
 
+    @Test
+    void aSubscriptionThatIsTooLargeToStoreIsRefusedUnparsed() {
+        var owned = IntStream.range(0, 105_000)
+                .mapToObj(i -> "mallory." + Integer.toString(i, 36))
+                .toList();
+        group.joinInNewerProtocol();
+
+        var answer = group.join("consumer", Members.subscription(LOOT, owned, true));
+
+        assertThat(errorsIn(answer)).containsExactly(Errors.GROUP_MAX_SIZE_REACHED);
+    }
+
     private void assertUpgradedCheaply(List<String> topics) {
         assertCheap(attempt -> {
             var fresh = new Members(mallory, "mallory.group" + attempt, loot);

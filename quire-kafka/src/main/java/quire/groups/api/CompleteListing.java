@@ -93,7 +93,8 @@ public final class CompleteListing {
                 // A confirmation waits for a follower that has just died, whose own answer the client may never get.
                 .thenComposeAsync(
                         parts -> plan.equals(plan(askedNanos, context))
-                                ? CompletableFuture.completedFuture(parts.stream().flatMap(List::stream).toList())
+                                ? CompletableFuture.completedFuture(
+                                        parts.stream().flatMap(List::stream).toList())
                                 : Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE),
                         context.executor());
     }

@@ -15,6 +15,7 @@ import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import quire.kafka.Caller;
 import quire.kafka.screen.ExcessiveRequestException;
 import quire.kafka.screen.MemberBytes;
+import quire.model.Batches;
 
 /**
  * Stands before the two steps at which the library parses classic members' bytes in full, and looks their topics up. The
@@ -23,6 +24,7 @@ import quire.kafka.screen.MemberBytes;
  */
 final class ClassicMembers {
     private final Caller caller;
+    private long bytesRead;
 
     ClassicMembers(Caller caller) {
         this.caller = caller;
@@ -73,7 +75,13 @@ final class ClassicMembers {
         subscription.ownedPartitions().forEach(owned -> checkTopic(owned.topic()));
     }
 
-    private static <M extends ApiMessage> M read(MemberBytes reader, M empty, byte[] bytes, Errors ifMalformed) {
+    private <M extends ApiMessage> M read(MemberBytes reader, M empty, byte[] bytes, Errors ifMalformed) {
+        // The library would find that it can't store so much only after it had parsed it all.
+        bytesRead += bytes.length;
+        if (bytesRead > Batches.MAX_BYTES) {
+            throw Errors.GROUP_MAX_SIZE_REACHED.exception(
+                    "A group may have at most 1 MiB of subscriptions and assignments.");
+        }
         try {
             return reader.read(empty, bytes);
         } catch (ExcessiveRequestException e) {
