@@ -203,6 +203,8 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-clock-jump-during-a-restore](a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start
 - [two-full-replicas](two-full-replicas.md): two full disks stopped a partition for a minute while others had room
 - [a-newcomer-that-falls-behind](a-newcomer-that-falls-behind.md): a move never ended if its newcomer copied more slowly than the journal grew
+- [a-twin-that-the-voters-forgot](a-twin-that-the-voters-forgot.md): a refused duplicate took a node's id once the voters had restarted
+- [unequal-heaps](unequal-heaps.md): a leader with a large heap filled its followers' small ones with producers
 - [usage-across-restarts](usage-across-restarts.md): usage for billing was lost at every restart
 - [usage-on-a-lost-disk](usage-on-a-lost-disk.md): a lost disk or a retired node took its share of the usage for billing
 - [commands-that-failed-quietly](commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else

@@ -13,3 +13,5 @@ node would then keep an empty voter out of its real cluster. Messages about a fo
 
 **Cost.** A new cluster starts two seconds later, so that running nodes can call first. If none is running, or none can reach any
 controller, empty controllers still can't know. Such nodes are refused later, and keep their data.
+
+**Found in review.** `status` then said HEALTHY, and nothing of them. A controller now shows each for 30 s after its call (`EmptyControllersTest.aNodeThatCallsOnlyAfter…`).

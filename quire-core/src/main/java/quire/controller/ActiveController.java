@@ -109,6 +109,7 @@ final class ActiveController {
         this.adminRequests = new AdminQueue(state.catalog().tenants());
         this.history = new HistoryGuard(state, floors, term);
         this.rescue = new CatalogRescue(state, network);
+        duplicates.recall(state.topology());
         this.registrar = new NodeRegistrar(clusterId, history, detector, duplicates, network);
     }
 

@@ -1,12 +1,27 @@
 package quire.model;
 
+import java.util.List;
+
 /**
  * The controller's row for a node.
  *
  * @param member its latest incarnation
  * @param rack empty if it has none
+ * @param twins where other processes with its id have lately been refused
+ * @param maxProducers how many idempotent producers its heap has room for, or 0 if that isn't known
  */
-public record NodeInfo(Member member, Address address, String rack, Liveness liveness, Duty duty) {
+public record NodeInfo(
+        Member member,
+        Address address,
+        String rack,
+        Liveness liveness,
+        Duty duty,
+        List<Address> twins,
+        int maxProducers) {
+    public NodeInfo(Member member, Address address, String rack, Liveness liveness, Duty duty) {
+        this(member, address, rack, liveness, duty, List.of(), 0);
+    }
+
     public enum Liveness implements Coded {
         LIVE(0),
         /** Asked to stop, and passing on its journals. */
@@ -70,11 +85,15 @@ public record NodeInfo(Member member, Address address, String rack, Liveness liv
     }
 
     public NodeInfo with(Liveness newLiveness) {
-        return new NodeInfo(member, address, rack, newLiveness, duty);
+        return new NodeInfo(member, address, rack, newLiveness, duty, twins, maxProducers);
     }
 
     public NodeInfo with(Duty newDuty) {
-        return new NodeInfo(member, address, rack, liveness, newDuty);
+        return new NodeInfo(member, address, rack, liveness, newDuty, twins, maxProducers);
+    }
+
+    public NodeInfo withTwins(List<Address> newTwins) {
+        return new NodeInfo(member, address, rack, liveness, duty, newTwins, maxProducers);
     }
 
     public void write(ByteWriter out) {
@@ -82,7 +101,9 @@ public record NodeInfo(Member member, Address address, String rack, Liveness liv
                 .struct(address, Address::write)
                 .string(rack)
                 .constant(liveness)
-                .constant(duty);
+                .constant(duty)
+                .structs(twins, Address::write)
+                .int32(maxProducers);
     }
 
     public static NodeInfo read(ByteReader in) {
@@ -91,6 +112,8 @@ public record NodeInfo(Member member, Address address, String rack, Liveness liv
                 in.struct(Address::read),
                 in.string(),
                 in.constant(Liveness.values()),
-                in.constant(Duty.values()));
+                in.constant(Duty.values()),
+                in.structs(Address::read),
+                in.int32());
     }
 }

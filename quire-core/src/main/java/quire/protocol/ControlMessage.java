@@ -22,7 +22,12 @@ public sealed interface ControlMessage extends Message {
     sealed interface ToController extends ControlMessage {}
 
     /** To every voter, from a node that isn't registered, hears no active controller or knows more than that does. */
-    record Hello(long clusterId, Address address, String rack, NodeHistory history) implements ToController {}
+    record Hello(long clusterId, Address address, String rack, NodeHistory history, int maxProducers)
+            implements ToController {
+        public Hello(long clusterId, Address address, String rack, NodeHistory history) {
+            this(clusterId, address, rack, history, 0);
+        }
+    }
 
     /** From a voter to a node: another process has said hello with its id. */
     record IdClaimed(Member claimant, Address address) implements ControlMessage {}

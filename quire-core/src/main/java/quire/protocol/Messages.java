@@ -249,8 +249,14 @@ public final class Messages {
                     (m, out) -> out.int64(m.clusterId())
                             .struct(m.address(), Address::write)
                             .string(m.rack())
-                            .struct(m.history(), NodeHistory::write),
-                    in -> new Hello(in.int64(), in.struct(Address::read), in.string(), in.struct(NodeHistory::read)))
+                            .struct(m.history(), NodeHistory::write)
+                            .int32(m.maxProducers()),
+                    in -> new Hello(
+                            in.int64(),
+                            in.struct(Address::read),
+                            in.string(),
+                            in.struct(NodeHistory::read),
+                            in.int32()))
             .add(
                     33,
                     Pong.class,

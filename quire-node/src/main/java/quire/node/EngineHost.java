@@ -210,6 +210,9 @@ final class EngineHost implements Host, PeerLinks.Receiver {
         Voter local = voter;
         if (local != null) {
             local.quorum().calledBy(node, clusterId);
+            if (clusterId() != 0 && clusterId != clusterId()) {
+                fuse.run(() -> engine.onForeignCaller(node));
+            }
         }
     }
 

@@ -63,6 +63,25 @@ class EmptyControllersTest {
         cluster.awaitReady();
     }
 
+    @Test
+    void aNodeThatCallsOnlyAfterTheyHaveFoundedAnotherIsNamedByStatus() {
+        cluster.killAll();
+        cluster.controllerNodes().forEach(node -> Directories.delete(node.data()));
+        cluster.controllerNodes().forEach(NodeProcess::start);
+        cluster.controllerNodes().forEach(NodeProcess::awaitReady);
+
+        NodeProcess late = cluster.node(4);
+        Await.until("status names node 4", LIMIT, () -> {
+            // As its service manager would.
+            if (!late.isRunning()) {
+                late.start();
+            }
+            String status = cluster.quire("status").out();
+            return status.startsWith("DEGRADED")
+                    && status.contains("is called by node 4, whose disk belongs to another");
+        });
+    }
+
     private void awaitReason(String words) {
         for (NodeProcess node : cluster.controllerNodes()) {
             Await.until(

@@ -268,6 +268,11 @@ public final class Engine implements Broker {
         feed.onForeignNode(id);
     }
 
+    /** The same, of a node that has dialled this one. It may hold data that the controllers know nothing of. */
+    public void onForeignCaller(int id) {
+        notices.onForeignCaller(id);
+    }
+
     private void withJournal(int id, Consumer<HostedJournal> action) {
         HostedJournal journal = journals.get(id);
         if (journal != null) {

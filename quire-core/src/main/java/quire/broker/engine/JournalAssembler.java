@@ -94,7 +94,7 @@ final class JournalAssembler {
                 telemetry,
                 moves::act,
                 scheduler);
-        var expiry = new ProducerExpiry(replica, cluster, config.maxProducers());
+        var expiry = new ProducerExpiry(journal.id(), replica, cluster, config.maxProducers());
         var trimmer =
                 new DamageTrimmer(journal, roles::leaderLog, cluster.catalog(), salvage, maintenance, host.engine());
         return new HostedJournal(

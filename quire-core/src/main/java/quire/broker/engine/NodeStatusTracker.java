@@ -114,7 +114,7 @@ final class NodeStatusTracker {
                                         leadershipWait.isUnderWay(topology))
                                         .stream())
                         .toList(),
-                Stream.concat(notices.duplicates().stream(), givenUp.warnings().stream())
+                Stream.concat(notices.warnings().stream(), givenUp.warnings().stream())
                         .toList(),
                 space,
                 replicas,

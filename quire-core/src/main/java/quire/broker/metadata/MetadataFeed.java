@@ -135,7 +135,7 @@ public final class MetadataFeed {
     }
 
     private Hello hello() {
-        return new Hello(store.clusterId(), config.address(), config.rack(), history.describe());
+        return new Hello(store.clusterId(), config.address(), config.rack(), history.describe(), config.maxProducers());
     }
 
     /** Returns false if the controller belongs to another cluster. One that knows less than this node is told so. */

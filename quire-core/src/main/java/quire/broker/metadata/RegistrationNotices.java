@@ -1,21 +1,27 @@
 package quire.broker.metadata;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.model.Member;
 import quire.model.Ticks;
 import quire.protocol.ControlMessage;
 
-/** Keeps what the controllers have said against this process, and against others with its id, for the operator to see. */
+/** Keeps what the controllers have said against this process, and which other processes have been turned away, for the operator to see. */
 public final class RegistrationNotices {
     private static final Logger LOG = LoggerFactory.getLogger(RegistrationNotices.class);
+
+    private static final int MOST_FOREIGNERS = 8;
 
     private final Member self;
     private final Consumer<String> stop;
     private final Notice rejection = new Notice(2 * Ticks.PER_SECOND);
     private final Notice duplicate = new Notice(30 * Ticks.PER_SECOND);
+    private final Map<Integer, Notice> foreigners = new TreeMap<>();
 
     /** Logged once, and shown until it hasn't been repeated for a while. */
     private static final class Notice {
@@ -75,7 +81,22 @@ public final class RegistrationNotices {
         }
     }
 
+    public void onForeignCaller(int node) {
+        if (foreigners.size() >= MOST_FOREIGNERS && !foreigners.containsKey(node)) {
+            return;
+        }
+        String text = "is called by node " + node + ", whose disk belongs to another cluster. Keep that disk, and check"
+                + " that the controllers have their own";
+        if (foreigners
+                .computeIfAbsent(node, _ -> new Notice(30 * Ticks.PER_SECOND))
+                .post(text)) {
+            LOG.warn("This node {}", text);
+        }
+    }
+
     public void tick() {
+        foreigners.values().forEach(Notice::tick);
+        foreigners.values().removeIf(notice -> notice.shown().isEmpty());
         rejection.tick();
         duplicate.tick();
     }
@@ -84,7 +105,9 @@ public final class RegistrationNotices {
         return rejection.shown();
     }
 
-    public List<String> duplicates() {
-        return duplicate.shown();
+    public List<String> warnings() {
+        return Stream.concat(Stream.of(duplicate), foreigners.values().stream())
+                .flatMap(notice -> notice.shown().stream())
+                .toList();
     }
 }

@@ -8,6 +8,7 @@ import quire.model.Catalog;
 import quire.model.ClusterState;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
+import quire.model.NodeInfo;
 import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.model.Route;
@@ -29,6 +30,7 @@ public final class ProducerExpiry {
     /** However large the heap: a journal's state must fit in one message to a replica that is catching up. */
     private static final int MAX_PER_JOURNAL = 750_000;
 
+    private final int journal;
     private final Replica replica;
     private final ClusterState cluster;
     private final int maxProducersPerNode;
@@ -36,7 +38,8 @@ public final class ProducerExpiry {
     private Topology counted = Topology.EMPTY;
     private int maxProducers = 1;
 
-    public ProducerExpiry(Replica replica, ClusterState cluster, int maxProducersPerNode) {
+    public ProducerExpiry(int journal, Replica replica, ClusterState cluster, int maxProducersPerNode) {
+        this.journal = journal;
         this.replica = replica;
         this.cluster = cluster;
         this.maxProducersPerNode = maxProducersPerNode;
@@ -69,7 +72,12 @@ public final class ProducerExpiry {
         Topology topology = cluster.topology();
         if (topology != counted) {
             counted = topology;
-            maxProducers = maxProducersIn(topology, maxProducersPerNode);
+            // Every replica holds the table, and heaps may differ.
+            int least = topology.journal(journal).replicas().stream()
+                    .mapToInt(id -> topology.node(id) instanceof NodeInfo node ? node.maxProducers() : 0)
+                    .filter(room -> room > 0)
+                    .reduce(maxProducersPerNode, Math::min);
+            maxProducers = maxProducersIn(topology, least);
         }
         return maxProducers;
     }

@@ -1,5 +1,6 @@
 package quire.controller.membership;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -81,6 +82,7 @@ public final class NodeRegistrar {
             waiting.remove(hello.member().node());
             register(hello, pending);
         }
+        duplicates.record(pending);
         history.keepHeardLogs(pending);
     }
 
@@ -96,7 +98,9 @@ public final class NodeRegistrar {
                 hello.address(),
                 hello.rack(),
                 NodeInfo.Liveness.LIVE,
-                known == null ? history.dutyOfUnlisted(member, hello) : known.duty()));
+                known == null ? history.dutyOfUnlisted(member, hello) : known.duty(),
+                known == null ? List.of() : known.twins(),
+                hello.maxProducers()));
         detector.putOnProbation(member.node());
         if (known != null) {
             detector.started(member);

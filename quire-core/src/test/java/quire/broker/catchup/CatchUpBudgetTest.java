@@ -4,11 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quire.model.Ticks;
 
 class CatchUpBudgetTest {
     private static final int MIB = 1 << 20;
 
     private final CatchUpBudget budget = new CatchUpBudget(100 * MIB, MIB);
+
+    @Test
+    void itSaysWhenItsLimitMayBeWhatSlowsTheCopies() {
+        copyForAMinute(10 * MIB);
+        assertThat(budget.isHoldingBack()).isFalse();
+
+        copyForAMinute(40 * MIB);
+        assertThat(budget.isHoldingBack()).isTrue();
+
+        copyForAMinute(0);
+        assertThat(budget.isHoldingBack()).isFalse();
+    }
+
+    private void copyForAMinute(int bytesPerSecond) {
+        for (int tick = 0; tick < 60 * Ticks.PER_SECOND; tick++) {
+            budget.spend(bytesPerSecond / Ticks.PER_SECOND);
+            budget.tick(0);
+        }
+    }
 
     @Test
     void journalsThatCopyTogetherAskForOneTicksBytesBetweenThem() {
