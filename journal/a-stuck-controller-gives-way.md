@@ -4,9 +4,11 @@
 
 **Cause.** The quorum's heartbeats come from Ratis's threads, and its only check of progress concerns commands that have been proposed. A stuck controller proposes none.
 
-**Fix.** `StallWatch` watches the controller's thread too. After 5 s the node isn't ready and asks the quorum to hand over, once a second. A term that it wins while
-stuck is never announced, and so can't be handed over; after a minute the process therefore ends. The watch counts its own looks, so a pause of the whole process accuses nobody.
+**Fix.** `StallWatch` watches the controller's thread too. After 5 s the node isn't ready and its voter sends no heartbeats and seeks no votes, so the others elect
+one of themselves. It still votes and acknowledges. The watch counts its own looks, so a pause of the whole process accuses nobody.
 
-**Test.** `NodeTest.aControllerWhoseThreadIsStuckSaysSoAndHandsOver`. The ending after a minute has none.
+**A first attempt** asked the quorum to hand over. But the voter could be elected again, and a term that it wins while stuck is never announced, so it couldn't be handed over. The test failed once so, on a loaded machine, we believe.
+
+**Test.** `NodeTest.aControllerWhoseThreadIsStuckSaysSoAndHandsOver`.
 
 **Cost.** A controller that spends 5 s on one task, which none has been seen to, loses its term.

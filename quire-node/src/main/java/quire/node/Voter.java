@@ -33,19 +33,15 @@ import quire.security.Tls;
 final class Voter implements Quorum.Listener {
     private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(5);
 
-    /** It can't hand over a term that it wins while it is stuck, so in the end only a restart is sure to help. */
-    private static final int FATALLY_STUCK_SECONDS = 60;
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
     private final Executor guarded;
     private final CompletableFuture<Controller> controller = new CompletableFuture<>();
     private final RatisQuorum quorum;
-    private final Fuse fuse;
     private final AtomicLong steps = new AtomicLong();
 
     Voter(NodeConfig config, @Nullable Tls tls, long knownClusterId, Network network, Fuse fuse) throws IOException {
-        this.fuse = fuse;
         guarded = fuse.guard(task -> thread.execute(() -> step(task)));
         var voters = config.controllers().entrySet().stream()
                 .map(voter -> new QuorumConfig.Voter(
@@ -81,11 +77,7 @@ final class Voter implements Quorum.Listener {
 
     /** The quorum's own threads would go on renewing the term of a controller that decides nothing. */
     void giveWayIfStuck(int seconds) {
-        if (seconds >= FATALLY_STUCK_SECONDS) {
-            fuse.blow("the controller's thread has been stuck for " + seconds + " s");
-        } else if (seconds >= StallWatch.STUCK_AFTER_SECONDS) {
-            quorum.handOver();
-        }
+        quorum.standAside(seconds >= StallWatch.STUCK_AFTER_SECONDS);
     }
 
     RatisQuorum quorum() {

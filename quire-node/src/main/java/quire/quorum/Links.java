@@ -28,6 +28,7 @@ final class Links implements AutoCloseable {
     private final Map<Integer, Link> links;
     private final @Nullable Tls tls;
     private final String bindHost;
+    private volatile boolean isAside;
     // A socket's own timeout doesn't cover writing to a peer that has stopped reading.
     private final ScheduledThreadPoolExecutor deadlines = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("quorum-deadlines").factory());
@@ -40,10 +41,15 @@ final class Links implements AutoCloseable {
         deadlines.setRemoveOnCancelPolicy(true);
     }
 
+    /** While this is set, the voter can neither win a term nor keep one. It still votes and acknowledges. */
+    void standAside(boolean isAside) {
+        this.isAside = isAside;
+    }
+
     /** Blocks for a bounded time. The request may arrive twice. */
     Frame call(Frame request) throws IOException {
         Link link = links.get(request.to());
-        if (link == null || deadlines.isShutdown()) {
+        if (link == null || deadlines.isShutdown() || (isAside && request.kind() != Frame.Kind.SURVEY)) {
             throw new IOException("No link to controller " + request.to());
         }
         Connection reused = link.idle().pollFirst();

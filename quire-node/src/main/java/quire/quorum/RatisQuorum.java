@@ -145,6 +145,11 @@ public final class RatisQuorum implements Quorum, AutoCloseable {
         callers.updateAndGet(known -> known.with(node, clusterId));
     }
 
+    /** For as long as its listener is stuck. A handover wouldn't do, since it could be elected again. */
+    public void standAside(boolean isAside) {
+        links.standAside(isAside);
+    }
+
     public void callersHadTime() {
         callers.updateAndGet(Callers::inTime);
         doorbell.ring();

@@ -104,6 +104,12 @@ class NodeTest {
             await(() -> other.broker().controllerId() != active
                     && other.broker().sync().join());
             await(() -> stuck.stalls().contains("the controller has been stuck for over 5 s"));
+            for (Node healthy : List.of(nodes.get(active % 3), nodes.get((active + 1) % 3))) {
+                // Not even when it is asked to.
+                healthy.voter().orElseThrow().quorum().handOverTo(active);
+            }
+            Thread.sleep(1000);
+            await(() -> other.broker().sync().join());
             release.complete(null);
             awaitStalls(stuck, 0);
         } finally {
