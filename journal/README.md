@@ -229,3 +229,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [what-the-fixes-cost-together](what-the-fixes-cost-together.md): throughput before and after, at both sizes
 - [a-revocation-outlasts-lost-metadata](a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then
 - [a-stuck-controller-gives-way](a-stuck-controller-gives-way.md): the quorum kept renewing the term of a controller that decided nothing
+- [a-leader-too-slow-to-search](a-leader-too-slow-to-search.md): writes that waited for a search of a slow disk never made its leader give way

@@ -65,12 +65,14 @@ final class LogSearches {
     private final LedJournal led;
     private final Executor engine;
     private final Telemetry telemetry;
+    private final Runnable onTimeout;
     private long tick;
 
-    LogSearches(LedJournal led, Executor engine, Telemetry telemetry) {
+    LogSearches(LedJournal led, Executor engine, Telemetry telemetry, Runnable onTimeout) {
         this.led = led;
         this.engine = engine;
         this.telemetry = telemetry;
+        this.onTimeout = onTimeout;
     }
 
     /** Null until the writes that wait for it are handed on, so that no later one overtakes them. */
@@ -167,7 +169,10 @@ final class LogSearches {
         for (Share share : byTenant.values()) {
             share.jobs.values().stream()
                     .filter(job -> !job.waiting.isEmpty() && tick - job.askedAtTick > WAIT_TICKS)
-                    .forEach(job -> refuseWaiting(job, Outcome.TIMED_OUT));
+                    .forEach(job -> {
+                        refuseWaiting(job, Outcome.TIMED_OUT);
+                        onTimeout.run();
+                    });
             share.jobs.values().removeIf(job -> !job.isBusy && tick - job.askedAtTick > IDLE_TICKS);
         }
         byTenant.values().removeIf(share -> share.jobs.isEmpty() && share.running == 0);

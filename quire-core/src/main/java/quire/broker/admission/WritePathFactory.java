@@ -1,5 +1,7 @@
 package quire.broker.admission;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import quire.broker.Host;
@@ -13,11 +15,16 @@ import quire.partition.Sequencer;
 
 /** Makes each new leader's write path, over the limits that all of the node's leaders share. */
 public final class WritePathFactory {
+    /** If the journal comes back sooner, the other replicas are no faster, and each change of leader begins the searches anew. */
+    private static final long NANOS_BETWEEN_RESIGNATIONS = 60_000_000_000L;
+
+    private final Map<Integer, Long> resignations = new HashMap<>();
     private final InFlightWindow quietWindow;
     private final InFlightWindow hotWindow;
     private final SpaceAdmission space;
     private final Catalog catalog;
     private final BooleanSupplier isDiskBacklogged;
+    private final BooleanSupplier isDiskSlow;
     private final Host host;
     private final Telemetry telemetry;
     private final LongConsumer ackLatencies;
@@ -28,6 +35,7 @@ public final class WritePathFactory {
             SpaceAdmission space,
             Catalog catalog,
             BooleanSupplier isDiskBacklogged,
+            BooleanSupplier isDiskSlow,
             Host host,
             Telemetry telemetry,
             LongConsumer ackLatencies) {
@@ -36,12 +44,14 @@ public final class WritePathFactory {
         this.space = space;
         this.catalog = catalog;
         this.isDiskBacklogged = isDiskBacklogged;
+        this.isDiskSlow = isDiskSlow;
         this.host = host;
         this.telemetry = telemetry;
         this.ackLatencies = ackLatencies;
     }
 
     public WritePath create(LocalJournal journal, LeaderLog log, LedJournal view, Runnable settleSoon) {
+        var searches = new LogSearches(view, host.engine(), telemetry, () -> giveWayIfSlow(journal.id(), log));
         return new WritePath(
                 journal.id(),
                 log,
@@ -49,10 +59,20 @@ public final class WritePathFactory {
                 catalog,
                 space,
                 inFlightWrites(journal),
-                new OutOfSequenceWrites(view, new LogSearches(view, host.engine(), telemetry), telemetry),
+                new OutOfSequenceWrites(view, searches, telemetry),
                 settleSoon,
                 telemetry,
                 host::elapsedNanos);
+    }
+
+    /** Writes that wait for a search append nothing, so the leader's flushes don't show that its disk holds them up. */
+    private void giveWayIfSlow(int journal, LeaderLog log) {
+        long now = host.elapsedNanos();
+        if (isDiskSlow.getAsBoolean()
+                && !(resignations.get(journal) instanceof Long last && now - last < NANOS_BETWEEN_RESIGNATIONS)) {
+            resignations.put(journal, now);
+            log.leader().resignAsUnfit();
+        }
     }
 
     /** A hot journal's delays are mostly its wait for a link, which says nothing of what anyone else feels. */

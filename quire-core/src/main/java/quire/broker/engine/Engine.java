@@ -142,6 +142,7 @@ public final class Engine implements Broker {
                 spaceAdmission,
                 catalog,
                 store::isBacklogged,
+                backlogReads::isDiskSlow,
                 host,
                 telemetry,
                 backlogReads::acknowledged);

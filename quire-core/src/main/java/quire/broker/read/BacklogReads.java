@@ -27,6 +27,8 @@ public final class BacklogReads implements ReadScheduler {
     /** Enough for every reader thread. The rest wait here, where tenants take turns, and not in the threads' queue. */
     private static final int AT_ONCE_ON_CREDIT = 4;
 
+    private static final long SLOW_READ_NANOS = 250_000_000;
+
     /** @param bytesEver all that the partition has been sent so far */
     record Consumer(long partitionId, long offset, LongSupplier bytesEver) {}
 
@@ -79,6 +81,7 @@ public final class BacklogReads implements ReadScheduler {
     private final LightReaders lightReaders = new LightReaders();
     private final BacklogPace pace;
     private int runningOnCredit;
+    private long lastOnCreditNanos;
     private long bytesRead;
     private volatile boolean areReadsWaiting;
     private boolean wereReadsHeldBack;
@@ -209,7 +212,8 @@ public final class BacklogReads implements ReadScheduler {
                 && !earned.isEmpty()
                 && earned.poll(_ -> true) instanceof Runnable read) {
             runningOnCredit++;
-            return () -> runOnCredit(read);
+            long began = nanos.getAsLong();
+            return () -> runOnCredit(read, began);
         }
         while (!waiting.isEmpty() && pace.mayStart(nanos.getAsLong())) {
             if (waiting.poll(_ -> true) instanceof Waiting next && claim(next)) {
@@ -239,9 +243,15 @@ public final class BacklogReads implements ReadScheduler {
         releaseCredit(fetch.consumer);
     }
 
-    private void runOnCredit(Runnable read) {
+    /** Whether the latest read that had no pace to wait for took long all the same. Tenants' queues don't count. */
+    public synchronized boolean isDiskSlow() {
+        return lastOnCreditNanos > SLOW_READ_NANOS;
+    }
+
+    private void runOnCredit(Runnable read, long began) {
         read.run();
         synchronized (this) {
+            lastOnCreditNanos = nanos.getAsLong() - began;
             runningOnCredit--;
         }
         dispatch();

@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.time.Duration;
 import static java.time.Duration.ofHours;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
@@ -188,6 +189,29 @@ class EvictedProducerTest {
         orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
         pushOut(100);
         cluster.await(orders.trimVia(orders.leader(), first + 1));
+    }
+
+    @Test
+    void aLeaderWhoseDiskIsTooSlowForItsSearchesGivesWay() {
+        List<Content> firsts = IntStream.range(0, 100)
+                .mapToObj(producer -> Content.idempotent("first of " + producer, 1000 + producer, 0))
+                .toList();
+        firsts.forEach(first -> orders.produce(first).awaitAcknowledged());
+        orders.leader().slowDisk(ofMillis(900));
+        Duration began = cluster.elapsed();
+
+        List<Content> unconfirmed = firsts;
+        while (!unconfirmed.isEmpty()) {
+            List<Attempt> retries = unconfirmed.stream().map(orders::produce).toList();
+            retries.forEach(Attempt::awaitOutcome);
+            unconfirmed = IntStream.range(0, retries.size())
+                    .filter(i -> !retries.get(i).wasAcknowledged())
+                    .mapToObj(unconfirmed::get)
+                    .toList();
+            cluster.runFor(ofMillis(100));
+        }
+
+        assertThat(cluster.elapsed().minus(began)).isLessThan(Duration.ofSeconds(10));
     }
 
     @Test

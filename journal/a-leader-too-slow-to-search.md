@@ -1,0 +1,12 @@
+# Bug: a leader too slow to search its log kept its journal
+
+**Seen.** In a random schedule, a leader's disk took 595 ms, and a partition took no writes from its idempotent producers for over 10 s. All of them had been evicted.
+
+**Cause.** Their batches waited for searches of the log, and timed out again and again. A leader judges its disk by its flushes, and these writes appended nothing.
+
+**Fix.** A leader resigns as unfit when a write times out waiting for a search, and the latest unpaced read took over 250 ms after its turn had come. A tenant can make its own searches
+long, but not that. A node does so once a minute at most for each journal, so that three slow disks don't pass it round while no search finishes.
+
+**Not covered.** A search of an old piece on another node's slow disk.
+
+**Test.** `EvictedProducerTest.aLeaderWhoseDiskIsTooSlowForItsSearchesGivesWay`. **Cost.** That failover.
