@@ -33,7 +33,6 @@ import quire.security.Tls;
 final class Voter implements Quorum.Listener {
     private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(5);
 
-
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("controller").daemon().factory());
     private final Executor guarded;

@@ -32,9 +32,9 @@ record Greeting(long clusterId, Member from, Address address, int to, Message.La
     private static final int MAGIC = 0x51_55_49_52;
 
     /** The newest version of the messages that this build speaks, and the oldest that it still understands. */
-    static final int VERSION = 6;
+    static final int VERSION = 7;
 
-    private static final int OLDEST_VERSION = 6;
+    private static final int OLDEST_VERSION = 7;
 
     /** As from a version that didn't name its controllers. */
     Greeting(long clusterId, Member from, Address address, int to, Message.Lane lane) {
