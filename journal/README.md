@@ -198,6 +198,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-bad-sector-at-start](a-bad-sector-at-start.md): one unreadable sector kept a node from ever starting
 - [power-cuts-under-the-controllers](power-cuts-under-the-controllers.md): the names of the voters' files were never flushed
 - [running-out-of-descriptors](running-out-of-descriptors.md): enough clients ended every node
+- [failures-without-a-proven-cause](failures-without-a-proven-cause.md): what can still be said of twelve old ones
 - [a-repair-after-a-deletion](a-repair-after-a-deletion.md): a repair that raced a topic's deletion kept its messages
 - [scrubbing-across-restarts](scrubbing-across-restarts.md): a large store that was often restarted was never checked to its end
 - [a-clock-jump-during-a-restore](a-clock-jump-during-a-restore.md): a clock jump during a restore hid files from the flush at start

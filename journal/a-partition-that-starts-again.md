@@ -14,7 +14,7 @@ We didn't use the time of the oldest retained batch, which is there already: tri
 **The fix left holes.** While such a catch-up is under way, the old partition's batches and the new one's copies are both live. If an old one was rewritten then, it
 displaced the copy that had its offsets, and the replica was in sync with a hole that only a read would report. A batch now displaces another only if their journal times are
 equal too. An index run that holds both lives also misled searches by time, which reported damage; they now walk instead. Random schedules in `ReturningIdTest` showed the
-first in 91 of 400, and the second in 3 of 3,000. Neither served a wrong message.
+first in 91 of 400, and the second in 4 of 3,000. Neither served a wrong message.
 
 **Tests.** `RestartedPartitionTest`, and `ReturningIdTest` for the catch-up.
 

@@ -66,7 +66,8 @@ class ReturningIdTest {
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("storage.seeds", 40));
+        // In the last two, a search by time meets a run that holds two lives.
+        return LongStream.concat(LongStream.range(0, Long.getLong("storage.seeds", 40)), LongStream.of(1574, 1614));
     }
 
     /** The id returns again and again, while files are rewritten, runs are merged and the power fails. */
