@@ -82,7 +82,7 @@ final class UsageShare {
         for (Totals totals : received) {
             if (raise(totals)) {
                 isUnsaved = true;
-            } else if (get(totals.tenant()) instanceof Totals held && !held.equals(totals) && totals.isWithin(held)) {
+            } else if (get(totals.tenant()) instanceof Totals held && totals.isWithin(held) && !held.isWithin(totals)) {
                 // The sender may have started from an old copy of its disk, and must hear what it has forgotten.
                 put(held);
             }

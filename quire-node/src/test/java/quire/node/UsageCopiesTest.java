@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Broker;
 import quire.broker.ServingState;
 import quire.kafka.quota.Accounts;
@@ -84,7 +86,9 @@ class UsageCopiesTest {
             var receiver = other == null || !equals(running.get(id)) ? null : other.keeper;
             return receiver == null
                     ? completedFuture(false)
-                    : receiver.apply(message).handle((_, failure) -> failure == null);
+                    : receiver.apply(message)
+                            .handle((_, failure) -> failure == null)
+                            .completeOnTimeout(false, 30, TimeUnit.SECONDS);
         }
 
         Run count(String tenant, int requests) {
@@ -143,6 +147,8 @@ class UsageCopiesTest {
         for (int id = 1; id <= 3; id++) {
             Run leaving = node(id).count("shop", 10);
             commit(new Change.PutNode(info(id).with(NodeInfo.Duty.DECOMMISSION)));
+            // The first may overlap a round that began before the order.
+            leaving.copies.beginRound().join();
             leaving.copies.beginRound().join();
             assertThat(leaving.copies.hasHandedOver()).isTrue();
             kill(id);
@@ -174,6 +180,27 @@ class UsageCopiesTest {
         start(new Run(5, 1));
 
         assertThat(billed("shop")).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no reply waits for its count to be saved", withExceptions = AssertionError.class)
+    void whatWasCountedJustBeforeACrashIsBilledToo() {
+        // Taken off the network first, so that no round can slip in between.
+        Objects.requireNonNull(running.remove(1)).count("shop", 10).copies.close();
+
+        assertThat(billed("shop")).isEqualTo(10);
+    }
+
+    @Test
+    void copiesThatDifferOnlyInAnAdoptedIdAreNotSentBackAndForth() {
+        commit(new Change.PutTenant(tenant("shop", 1).withId(new TenantId(2, 1))));
+        var share = new UsageShare(new UsageShare.Id(9, 1), root, node(1).accounts, 0);
+        share.keep(List.of(new Totals("shop", 1, 5, 5, 5)));
+        long change = share.lastChange();
+
+        share.keep(List.of(new Totals("shop", 2, 5, 5, 5)));
+
+        assertThat(share.lastChange()).isEqualTo(change);
     }
 
     @Test
@@ -264,7 +291,7 @@ class UsageCopiesTest {
         running.remove(id);
         commit(new Change.PutNode(info(id).with(NodeInfo.Liveness.FENCED)));
         // Waits for what it is writing.
-        run.copies.held("");
+        run.copies.beginRound().join();
         run.copies.close();
     }
 
