@@ -40,6 +40,7 @@ class FaultTest {
         STRAGGLING(STRAGGLER),
         ISOLATION(ISOLATE, ISOLATE_FROM_PEERS, DEAF, MUTE),
         PARTIAL_CUTS(ONE_WAY_CUT, ONE_WAY_DIALLING, TWO_NODE_CUT, OVERLAPPING),
+        HALF_REACHABLE(UNDIALLABLE, UNDIALLABLE_NEWCOMER, CONTROLLER_PORT_CUT),
         CATCHING_UP(RETURN_CUT_OFF),
         OLD_DISKS(OLD_DISK, OLD_DISK_COPIED_LIVE, OLD_DISK_STARTS_FIRST, OLD_DISK_MEETS_LAGGARD),
         EMPTY_DISKS(EMPTY_DISK, EMPTY_DISK_STARTS_FIRST),
@@ -63,14 +64,8 @@ class FaultTest {
 
     private static final List<FaultKind> AT_THE_CONTROLLER = List.of(REFUSAL_HEARD_LATE, PEER_PORT_CUT);
 
-    /** These run only in {@code bin/faults}. Together they would add four minutes. */
-    private static final List<FaultKind> BY_HAND = List.of(
-            MINORITY_SPLIT,
-            CONTROLLER_PORT_CUT,
-            UNDIALLABLE,
-            UNDIALLABLE_NEWCOMER,
-            READ_ERRORS,
-            READ_ERRORS_EVERYWHERE);
+    /** These run only in {@code bin/faults}. The split stalls writes for 8 s of the 10 allowed, and all take time. */
+    private static final List<FaultKind> BY_HAND = List.of(MINORITY_SPLIT, READ_ERRORS, READ_ERRORS_EVERYWHERE);
 
     @Test
     void everyKindOfFaultIsInSomeCase() {
