@@ -11,13 +11,14 @@ faults took no notice of size, and a dead connection was never the one fault tha
 to it if it still lacks the handoff a second later (`OverdueHandoffs`). Handing over after a timeout would be simpler, but would
 move the leaders of healthy journals whenever a source is down.
 
-**Tests.** `LastingFaultDuringAMoveTest` strikes each of four nodes at each of five steps. The new leader stalled in two of those, until the fault ended.
+**Tests.** `LastingFaultDuringAMoveTest` strikes each of four nodes at each of five steps. The new leader stalled in two of those, until the fault ended, as it does at 00668c1.
 Losing large packets is now also a fault of the random schedules, and so is a stuck thread.
 
 **What the schedules then found.** Such a leader couldn't read a partition's earlier pieces either, while its small writes went on committing. Consumers of old messages
 waited, and so did a producer whose retry had to be looked up there. Now a replica says that it has sent batches, in a small message on another connection. If two have said
 so, and no batches at all arrive for 2 s, the leader resigns from that partition's journal as unfit (`PieceClient`). `HistoryReadTest.aLeaderThatLosesLargePackets…` shows it.
 
-The first test also fills disks at each step: one, or all of either journal's. That found nothing.
+The first test also fills disks at each step: one, or all of either journal's. That found nothing, and nor did restarts and power cuts on those full disks.
+A handoff of 3,000 producers, which is more than the simulator's tiny stores keep in reserve, waits until there is room. So can DeleteRecords, if more writes or another program draw on the reserve too. Nothing was lost.
 
 **Cost.** Two new kinds of message, one of which goes with each read of an old piece. While a move is overdue, each follower asks for one handoff a second from each source's replicas.

@@ -14,13 +14,13 @@ Each producer sent a message to each partition every 2 ms, or kafkajs every 5, o
 
 | producer | before | after |
 |---|---|---|
-| librdkafka 2.0.2 with its defaults or snappy, twelve partitions that move one by one | 66 in 1,248 | 0 in 1,536 |
-| The same with `retry.backoff.ms=10` | 66 in 312 | 11 in 384 |
-| librdkafka, one partition, or four that move together | 0 in 238 | 0 in 235 |
-| kafkajs, each `send` awaited | 0 in 26 | 0 in 27 |
-| kafkajs, `send`s overlapping | 72 in 26 | 62 in 26 |
+| librdkafka 2.0.2 with its defaults or snappy, twelve partitions that move one by one | 71 in 1,500 | 0 in 1,560 |
+| The same with `retry.backoff.ms=10` | 66 in 312 | 31 in 336 |
+| librdkafka, one partition, or four that move together | 0 in 238 | 0 in 226 |
+| kafkajs, each `send` awaited | 0 in 26 | 0 in 26 |
+| kafkajs, `send`s overlapping | 72 in 26 | 97 in 26 |
 
-No message failed or was stored twice in any run.
+No message failed or was stored twice in any run. A first version forgot its refusals when the partition moved again within the node, and had one step back in 1,800 moves, probably for that reason.
 
 **Cost.** One more refusal, and so 100 ms, for each such connection at each move, and seldom two. A producer with `retries=0` sees them as failures, as it does the old leader's.
 
