@@ -17,6 +17,7 @@ Losing large packets is now also a fault of the random schedules, and so is a st
 **What the schedules then found.** Such a leader couldn't read a partition's earlier pieces either, while its small writes went on committing. Consumers of old messages
 waited, and so did a producer whose retry had to be looked up there. Now a replica says that it has sent batches, in a small message on another connection. If two have said
 so, and no batches at all arrive for 2 s, the leader resigns from that partition's journal as unfit (`PieceClient`). `HistoryReadTest.aLeaderThatLosesLargePackets…` shows it.
+And a read kept to the one replica that had the seal when it began, for 10 s, though that one's answers were lost. Those that refused are now asked again each second.
 
 The first test also fills disks at each step: one, or all of either journal's. That found nothing, and nor did restarts and power cuts on those full disks.
 A handoff of 3,000 producers, which is more than the simulator's tiny stores keep in reserve, waits until there is room. So can DeleteRecords, if more writes or another program draw on the reserve too. Nothing was lost.

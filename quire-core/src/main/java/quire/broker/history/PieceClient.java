@@ -206,6 +206,8 @@ final class PieceClient {
                 askNext(call);
             } else if (tick - call.askedAtTick >= SLOW_TICKS) {
                 selector.onSlow(call.node);
+                // They may only have been a moment behind with the seal.
+                call.refusers.clear();
                 askNext(call);
             }
         }

@@ -364,4 +364,22 @@ class HistoryReadTest extends RemotePieceStory {
 
         assertThat(orders.row().epoch()).isEqualTo(epoch);
     }
+
+    @Test
+    void replicasThatRefusedBecauseTheyLackedTheSealAreAskedAgainIfTheOtherGetsNowhere() {
+        orders.fill(10);
+        orders.moveTo(second);
+        SimulatedNode oldLeader = cluster.node(row(first).leader());
+        var answers =
+                cluster.network().hold(sent -> sent.from() == oldLeader.id() && sent.message() instanceof PieceAnswer);
+        var commits = cluster.network()
+                .hold(sent -> sent.from() == oldLeader.id() && sent.message() instanceof ReplicationMessage.Append);
+        var result = read(0, 1 << 20);
+        cluster.runFor(ofMillis(1500));
+        assertThat(answers.size()).isPositive();
+
+        commits.deliver();
+
+        assertThat(timeOf(() -> cluster.await(result))).isLessThan(ofSeconds(2));
+    }
 }
