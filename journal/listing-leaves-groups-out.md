@@ -16,9 +16,12 @@ When the home returns, or another node becomes the home, neither side knows whic
 
 librdkafka's older call, `rd_kafka_list_groups`, keeps only the outcome of the last answer, so it can overlook a refusal. It does notice an answer that
 is missing, so it is left waiting instead. It overlooks a broken connection too: when a node was killed, the others' confirmations waited for the failover,
-and their late answers hid the break. So a node now looks again if its share has changed by the time that it would answer.
+and their late answers hid the break. So a node now looks again if its share has changed by the time that it would answer. That wasn't enough: five such listers still missed groups twice at one of two kills.
+Any later answer hides the break, also one to the call's DescribeGroups, and its node can't know that the listing began before the death.
 
 **Tests.** `GroupListingTest` and `FrontEndCallTest`. The differential test now fails on a group that two nodes list.
+
+With real Java, librdkafka 2.0.2 and kafkajs clients listing throughout a drain, a kill, a restart and a freeze on six nodes, no other listing missed or repeated a group.
 
 **Cost.** With N nodes, a Java client's listing is N times the work and the bytes, and is refused while any node can't reach a coordinator. Other clients are
 refused for a minute after a node returns, and so for most of a rolling restart. The older call's connection is held up for up to twice as long. That call asks the node that

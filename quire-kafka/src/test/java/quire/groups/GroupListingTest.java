@@ -176,6 +176,22 @@ class GroupListingTest {
         assertThat(answer.groups()).isEmpty();
     }
 
+    /** The stand-in answered before the home died. This answer comes last, and hides the broken connection. */
+    @Test
+    @ExpectedToFail
+    void librdkafkasOlderCallMissesNothingThoughANodeDiesDuringIt() {
+        groups.clientSoftware = "librdkafka";
+        giveShardToOtherNodeLongAgo();
+        listed();
+        broker.addNode(3, 9292);
+        setOtherNode(NodeInfo.Liveness.FENCED);
+        broker.setLeader(groups.journal(), 3);
+
+        var older = groups.<ListGroupsResponseData>send(new ListGroupsRequestData(), 0);
+
+        assertThat(older.join().groups()).isNotEmpty();
+    }
+
     @Test
     void theJavaClientGetsEveryGroupFromEveryNodeHoweverLateItAsks() {
         groups.clientSoftware = CompleteListing.MERGING_CLIENT;
