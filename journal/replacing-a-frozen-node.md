@@ -11,3 +11,6 @@ for hot journals, so the leaders went on writing into the frozen process's socke
 connections, and the fault test kills a node before it replaces it.
 
 **Cost.** None.
+
+**Found in review.** A connection that was made after the freeze had never been greeted, so it wasn't known to be stale, and swallowed messages for up to 10 s more. Metadata that gives
+the node another address now closes it too (`PeerLinksTest.soDoesOneWhosePredecessorFroze…`).

@@ -7,6 +7,7 @@ import io.netty.channel.ConnectTimeoutException;
 import java.net.ConnectException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import quire.model.Address;
 import quire.model.Member;
 import quire.model.Message;
 import quire.peer.shaping.Shaper;
@@ -28,6 +29,7 @@ final class Link {
     private Shaper.@Nullable Outlet outlet;
     private @Nullable Member peer;
     private @Nullable ByteBuf pending;
+    private @Nullable Address dialledAt;
     private boolean dialling;
     private long redialNanos = System.nanoTime();
     private int checksLeft;
@@ -76,6 +78,7 @@ final class Link {
 
     private void dial() {
         dialling = true;
+        dialledAt = links.addressOf(node);
         links.dial(this).whenComplete((connected, failure) -> {
             dialling = false;
             if (failure == null) {
@@ -100,7 +103,20 @@ final class Link {
 
     /** A connection to an earlier incarnation is dead, whatever TCP believes: a frozen process's machine still answers. */
     void closeUnlessTo(Member current) {
-        if (channel != null && peer != null && !peer.equals(current)) {
+        if (peer != null && !peer.equals(current)) {
+            abandon();
+        }
+    }
+
+    /** A process that was frozen when it was dialled has never said who it is. */
+    void closeIfUngreetedUnlessAt(Address current) {
+        if (peer == null && !current.equals(dialledAt)) {
+            abandon();
+        }
+    }
+
+    private void abandon() {
+        if (channel != null) {
             Channel stale = channel;
             channel = null;
             discardPending();

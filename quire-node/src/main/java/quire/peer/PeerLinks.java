@@ -118,6 +118,9 @@ public final class PeerLinks implements Network {
                 if (before != null && !before.equals(node.address())) {
                     closeStaleLinks(node.member());
                 }
+                for (Link link : links.getOrDefault(node.id(), new Link[0])) {
+                    link.closeIfUngreetedUnlessAt(node.address());
+                }
             }
         }
     }
@@ -179,17 +182,20 @@ public final class PeerLinks implements Network {
         }
     }
 
+    Address addressOf(int node) {
+        return Objects.requireNonNull(addresses.get(node));
+    }
+
     CompletableFuture<Channel> dial(Link link) {
         CompletableFuture<Channel> greeted = new CompletableFuture<>();
-        sockets.connect(Objects.requireNonNull(addresses.get(link.node)), new Inbox(this, link))
-                .whenComplete((channel, failure) -> {
-                    if (failure == null) {
-                        greet(channel, link.node, link.lane);
-                        greeted.complete(channel);
-                    } else {
-                        greeted.completeExceptionally(failure);
-                    }
-                });
+        sockets.connect(addressOf(link.node), new Inbox(this, link)).whenComplete((channel, failure) -> {
+            if (failure == null) {
+                greet(channel, link.node, link.lane);
+                greeted.complete(channel);
+            } else {
+                greeted.completeExceptionally(failure);
+            }
+        });
         return greeted;
     }
 

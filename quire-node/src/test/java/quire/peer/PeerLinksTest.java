@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -107,6 +108,28 @@ class PeerLinksTest {
         one.links.send(2, append(0, 1, 100));
 
         replacement.await("append 0/1");
+    }
+
+    @Test
+    void soDoesOneWhosePredecessorFrozeBeforeItHadGreeted() throws Exception {
+        try (var frozen = new ServerSocket(
+                address(2).peerPort(), 1, InetAddress.getByName(address(2).host()))) {
+            Peer one = new Peer(1, 10, 5);
+            one.links.send(2, PULL);
+            try (Socket silent = frozen.accept()) {
+                assertThat(silent.getInputStream().read()).isNotNegative();
+                Address elsewhere = freeAddress();
+                Peer replacement = new Peer(2, 21, 5, elsewhere);
+                var registered =
+                        new NodeInfo(new Member(2, 21, 0), elsewhere, "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
+
+                one.loop.execute(
+                        () -> one.links.topologyChanged(new Topology(new TreeMap<>(Map.of(2, registered)), List.of())));
+                one.links.send(2, PULL);
+
+                replacement.await("1/10 " + PULL);
+            }
+        }
     }
 
     @Test
