@@ -11,6 +11,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
 import quire.model.Batches;
+import quire.model.CommittedBatch;
 import quire.model.ForgottenStretch;
 import quire.model.Route;
 import quire.model.Topic;
@@ -41,6 +42,8 @@ final class LogSearch {
 
     private byte @Nullable [] found;
     private long bytesRead;
+    private CompletableFuture<List<CommittedBatch>> reading = CompletableFuture.completedFuture(List.of());
+    private long readingFrom;
     private long maxBytes = Long.MAX_VALUE;
     /** Until the index has been asked where the first batch is that reaches it. */
     private OptionalLong timestampToSeek = OptionalLong.empty();
@@ -153,6 +156,8 @@ final class LogSearch {
         var read = bytesRead < UNPACED_BYTES
                 ? led.readForWrite(topic, route, from, READ_BYTES)
                 : led.read(topic, route, from, READ_BYTES);
+        reading = read;
+        readingFrom = from;
         read.whenCompleteAsync(
                 (batches, failure) -> {
                     if (failure != null) {
@@ -165,6 +170,13 @@ final class LogSearch {
                     }
                 },
                 engine);
+    }
+
+    /** The replicas that have dropped a piece refuse to read it, which leaves the read with whichever is too slow to have. */
+    void skipIfDeleted(LedJournal led) {
+        if (!reading.isDone() && readingFrom < led.startOffset(route.pieceId())) {
+            reading.complete(List.of());
+        }
     }
 
     private void seek(LedJournal led, Executor engine, long from, long byteLimit, CompletableFuture<Void> leg) {

@@ -167,6 +167,7 @@ final class LogSearches {
     void tick() {
         tick++;
         for (Share share : byTenant.values()) {
+            share.jobs.values().forEach(job -> job.search.skipIfDeleted(led));
             share.jobs.values().stream()
                     .filter(job -> !job.waiting.isEmpty() && tick - job.askedAtTick > WAIT_TICKS)
                     .forEach(job -> {

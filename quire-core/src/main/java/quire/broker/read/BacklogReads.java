@@ -1,6 +1,7 @@
 package quire.broker.read;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import quire.broker.history.ReadScheduler;
 import quire.broker.scheduling.FairQueue;
 import quire.model.CommittedBatch;
+import quire.model.Ticks;
 
 /**
  * Shares the reader threads between tenants, so that one replaying its backlog delays the others by a read at most, and
@@ -27,7 +29,8 @@ public final class BacklogReads implements ReadScheduler {
     /** Enough for every reader thread. The rest wait here, where tenants take turns, and not in the threads' queue. */
     private static final int AT_ONCE_ON_CREDIT = 4;
 
-    private static final long SLOW_READ_NANOS = 250_000_000;
+    private static final long SLOW_READ_NANOS = 200_000_000;
+    private static final int SLOW_MEMORY_TICKS = 3 * Ticks.PER_SECOND;
 
     /** @param bytesEver all that the partition has been sent so far */
     record Consumer(long partitionId, long offset, LongSupplier bytesEver) {}
@@ -80,8 +83,11 @@ public final class BacklogReads implements ReadScheduler {
 
     private final LightReaders lightReaders = new LightReaders();
     private final BacklogPace pace;
-    private int runningOnCredit;
-    private long lastOnCreditNanos;
+
+    /** When each running read on credit began, oldest first. */
+    private final List<Long> onCreditSince = new ArrayList<>();
+
+    private int ticksSinceSlowRead = SLOW_MEMORY_TICKS;
     private long bytesRead;
     private volatile boolean areReadsWaiting;
     private boolean wereReadsHeldBack;
@@ -179,6 +185,8 @@ public final class BacklogReads implements ReadScheduler {
         synchronized (this) {
             pace.tick(slowestAckNanos, wereReadsHeldBack);
             lightReaders.tick();
+            boolean isSlow = !onCreditSince.isEmpty() && nanos.getAsLong() - onCreditSince.getFirst() > SLOW_READ_NANOS;
+            ticksSinceSlowRead = isSlow ? 0 : Math.min(ticksSinceSlowRead + 1, SLOW_MEMORY_TICKS);
             wereReadsHeldBack = false;
             unstarted.removeIf(fetch -> fetch.result.isDone() || tryOnCredit(fetch));
         }
@@ -208,11 +216,11 @@ public final class BacklogReads implements ReadScheduler {
     }
 
     private synchronized @Nullable Runnable takeNext() {
-        if (runningOnCredit < AT_ONCE_ON_CREDIT
+        if (onCreditSince.size() < AT_ONCE_ON_CREDIT
                 && !earned.isEmpty()
                 && earned.poll(_ -> true) instanceof Runnable read) {
-            runningOnCredit++;
-            long began = nanos.getAsLong();
+            Long began = nanos.getAsLong();
+            onCreditSince.add(began);
             return () -> runOnCredit(read, began);
         }
         while (!waiting.isEmpty() && pace.mayStart(nanos.getAsLong())) {
@@ -243,16 +251,15 @@ public final class BacklogReads implements ReadScheduler {
         releaseCredit(fetch.consumer);
     }
 
-    /** Whether the latest read that had no pace to wait for took long all the same. Tenants' queues don't count. */
+    /** Whether a read that had no pace to wait for has lately taken long all the same. Tenants' queues don't count. */
     public synchronized boolean isDiskSlow() {
-        return lastOnCreditNanos > SLOW_READ_NANOS;
+        return ticksSinceSlowRead < SLOW_MEMORY_TICKS;
     }
 
-    private void runOnCredit(Runnable read, long began) {
+    private void runOnCredit(Runnable read, Long began) {
         read.run();
         synchronized (this) {
-            lastOnCreditNanos = nanos.getAsLong() - began;
-            runningOnCredit--;
+            onCreditSince.remove(began);
         }
         dispatch();
     }

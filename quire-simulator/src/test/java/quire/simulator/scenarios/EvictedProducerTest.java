@@ -215,6 +215,35 @@ class EvictedProducerTest {
     }
 
     @Test
+    void aSearchDoesNotWaitForASlowDiskToReadWhatHasBeenDeleted() {
+        var wide = SimulatedCluster.withNodes(6)
+                .journalsPerNode(1)
+                .maxProducers(60)
+                .start();
+        SimulatedPartition moved =
+                wide.createPartitionOn("shop.moved", Map.of(), wide.nodes().subList(3, 6));
+        List<SimulatedNode> holders = moved.replicas();
+        int elsewhere = wide.createPartitionOn(
+                        "shop.other", Map.of(), wide.nodes().subList(0, 3))
+                .journal();
+        for (int producer = 0; producer < 100; producer++) {
+            moved.produce(Content.idempotent("hello", producer * 31 % 100, 0)).awaitAcknowledged();
+        }
+        wide.runFor(ofSeconds(1));
+        moved.moveTo(elsewhere);
+        holders.forEach(SimulatedNode::restart);
+        wide.healAndSettle();
+        holders.forEach(holder -> holder.slowDisk(ofSeconds(1000)));
+        Attempt next = moved.produce(Content.idempotent("next", 62, 1));
+        wide.runFor(ofMillis(500));
+        assertThat(next.isAnswered()).isFalse();
+
+        wide.await(moved.trimVia(moved.leader(), 100));
+
+        assertThat(next.awaitOutcome()).isNotEqualTo(Outcome.TIMED_OUT);
+    }
+
+    @Test
     void aShortSearchDoesNotWaitBehindConsumersOfTheBacklog() {
         write(0, 1);
         pushOut();
