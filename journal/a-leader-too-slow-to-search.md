@@ -5,7 +5,7 @@
 **Cause.** Their batches waited for searches of the log, and timed out again and again. A leader judges its disk by its flushes, and these writes appended nothing.
 
 **Fix.** A leader resigns as unfit when a write times out waiting for a search, and an unpaced read has just taken over 200 ms after its turn had come. A tenant can make its own searches
-long, but not that. A node does so once a minute at most for each journal, so that three slow disks don't pass it round while no search finishes.
+long, but not that. A node waits twice as long before each further resignation from a journal, so that three slow disks don't pass it round while no search finishes. A flat minute was tried first, but the journal came back to its preferred leader sooner.
 
 **A second way.** One schedule in 20,000 stalled on an old piece. It had expired during the search, the two sound replicas had dropped it and refused, and the read stayed with the slow third for 10 s. A search
 now lets go of a read whose offset has been deleted.

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -95,7 +96,9 @@ class NodeTest {
                         id, data.resolve("" + id), addresses.get(id - 1), controllers, Settings.DEFAULTS)));
             }
             await(() -> nodes.stream().allMatch(node -> node.broker().servingState() == ServingState.SERVING));
-            int active = nodes.getFirst().broker().controllerId();
+            var heard = new AtomicInteger();
+            await(() -> heard.updateAndGet(_ -> nodes.getFirst().broker().controllerId()) > 0);
+            int active = heard.get();
             Node stuck = nodes.get(active - 1);
             Node other = nodes.get(active % 3);
 

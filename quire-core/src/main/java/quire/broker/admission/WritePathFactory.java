@@ -1,7 +1,5 @@
 package quire.broker.admission;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import quire.broker.Host;
@@ -11,14 +9,15 @@ import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
 import quire.model.Catalog;
 import quire.model.JournalKind;
+import quire.model.Penalties;
+import quire.model.Ticks;
 import quire.partition.Sequencer;
 
 /** Makes each new leader's write path, over the limits that all of the node's leaders share. */
 public final class WritePathFactory {
-    /** If the journal comes back sooner, the other replicas are no faster, and each change of leader begins the searches anew. */
-    private static final long NANOS_BETWEEN_RESIGNATIONS = 60_000_000_000L;
+    /** The other replicas may be no faster, and each change of leader begins the searches anew. */
+    private final Penalties<Integer> resignations = new Penalties<>(2 * Ticks.PER_SECOND, 60 * Ticks.PER_SECOND);
 
-    private final Map<Integer, Long> resignations = new HashMap<>();
     private final InFlightWindow quietWindow;
     private final InFlightWindow hotWindow;
     private final SpaceAdmission space;
@@ -67,10 +66,9 @@ public final class WritePathFactory {
 
     /** Writes that wait for a search append nothing, so the leader's flushes don't show that its disk holds them up. */
     private void giveWayIfSlow(int journal, LeaderLog log) {
-        long now = host.elapsedNanos();
-        if (isDiskSlow.getAsBoolean()
-                && !(resignations.get(journal) instanceof Long last && now - last < NANOS_BETWEEN_RESIGNATIONS)) {
-            resignations.put(journal, now);
+        long tick = host.elapsedNanos() / 1_000_000 / Ticks.MILLIS;
+        if (isDiskSlow.getAsBoolean() && !resignations.isSittingOut(journal, tick)) {
+            resignations.impose(journal, tick);
             log.leader().resignAsUnfit();
         }
     }
