@@ -14,3 +14,7 @@
 The new kinds bring their own clients, which leave with them, and aren't shuffled in with the old kinds. So every earlier seed keeps its faults and its load.
 
 Stalls had been put down to a starved machine without proof. A campaign now records the kernel's count of how long the nodes' threads waited for a CPU.
+
+A later review made three checks stricter. `bin/faults` took any acknowledgement without an offset, and so did the simulator; both now ask that the batch was deleted, unless librdkafka
+inferred it. And the simulator's producer counted any answered batch as progress, which would hide an older one that is retried for ever.
+`READ_ERRORS` and `READ_ERRORS_EVERYWHERE` came with it. They haven't been tried on 00668c1.

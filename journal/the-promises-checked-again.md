@@ -1,8 +1,8 @@
 # The promises, checked again
 
 After the last review's bugs had been fixed, someone who wrote none of the broker recorded clients while nodes failed, each node in its own process, and
-checked the records against [the list of promises](../docs/promises.md). **The only promise seen broken is P31**: by clients with default settings,
-which is [a known issue](default-clients-and-a-frozen-leader.md), and once on a starved machine. No run tried the README's other known issues, which still break the promises that they touch.
+checked the records against [the list of promises](../docs/promises.md). **Seen broken were P31**, by clients with default settings
+([why](default-clients-and-a-frozen-leader.md)) and three times on starved machines; **P38** for kafkajs; and **P68**'s limits on delay. See the README's known issues for what else breaks a promise.
 
 ## The runs
 Each had six cores. Fixes were still landing, so these runs are of earlier commits; the next section has those that followed.
@@ -23,7 +23,7 @@ Each had six cores. Fixes were still landing, so these runs are of earlier commi
 The run that broke `WRITES_RESUME` did so before its first fault, and stalled for up to 47 s, with a CPU wait of 82 to 95%. The same kinds had each passed alone on earlier commits.
 A run at 0d70a3f, before the producers' fix, still found librdkafka's duplicates. The outside recorder's seeds were those that had shown the bugs, but for the fourth run's.
 
-## After the last fixes
+## A second check
 A second tester, who also wrote none of the broker, repeated the recorded runs at e00979c2. Each had a new seed and six cores, and ran once.
 
 | run | seed | faults | acknowledged | result |
@@ -37,17 +37,36 @@ A second tester, who also wrote none of the broker, repeated the recorded runs a
 | The same: old and empty disks, a node gone for good, a replaced controller, a peer port cut, a power cut in mid-move | 81606 | 6 | 408,820 | all held |
 | **together** | | **86** | **4,095,036** | |
 
-TLS, logins and the scripts' direct questions were not repeated. The table below is of the earlier runs, and what it leaves unchecked still is.
+## A third check
+A third tester took what had been left out, while further fixes were landing. **Those after 739cd0ad had only the last row, and those after 7be32d7a nothing.** Six cores carried up to three clusters at once.
+
+| run | commit | faults | acknowledged | result |
+|---|---|--:|--:|---|
+| The outside recorder with TLS: 32 kinds, one at a time, seed 88101 | 7a3b73f0 | 32 | 2,114,633 | **P31 broke** for default clients: 13 to 49 s in an isolation, a long pause and on lossy links, at a CPU wait of about 60% |
+| The same without TLS: two old disks and a late third, seed 702 | 7a3b73f0 | 1 | 67,130 | all held |
+| The four other kinds with two bad disks, seeds 88401 and 88402 | 6c612fca | 4 | 169,515 | all held |
+| 23 kinds at the controller, seed 202 | 6c612fca | 23 | 1,531,830 | **P31 broke** for default clients, as above; no incomplete listing |
+| Overlapping faults, untimed, seed 301 | 6c612fca | 75 | 794,370 | all held |
+| `bin/faults --librdkafka`: read errors and cuts, seed 88201, beside two other clusters | 6c612fca | 7 | 564,561 | **`WRITES_RESUME` broke**, by up to 33 s, and nothing else. It began at a CPU wait of 98% |
+| Those kinds with the cores to themselves, seeds 1 and 88202 | 739cd0ad | 7 | 292,005 | all held; 4.0 s at worst |
+| Two short runs that shared six cores: two old disks, and `bin/faults --thorough --librdkafka` with a kill in mid-move | 7be32d7a | 3 | 168,503 | **`WRITES_RESUME` broke** in the second, by up to 18 s at a CPU wait of 90%, and nothing else |
+| **together** | | **152** | **5,702,547** | |
+
+It found two bugs, both since fixed as far as a broker can.
+
+- **kafkajs lost acknowledged messages though it awaited each send**, when a send had several partitions and a leader was killed: 4 of 8,384 at 7a3b73f0, and none of 20,978 at 739cd0ad.
+  There 9 sends still ended without a result for every partition, which is [the client's doing](../docs/clients.md#kafkajs).
+- **librdkafka counted offsets up from -1** for a batch that was confirmed without its offset, and so reported those of other messages. That was shown against a stand-in for a broker.
 
 ## Each promise
-"Held" covers only what the last column says.
+"Held" covers only what the last column says. A row that names no commit is from the first check.
 
 | promise | verdict | evidence |
 |---|---|---|
 | P1 | held | Over 34,000 writes tried at a node that reached no peer; power cuts in mid-flush, with one disk lost |
-| P2 to P6 | held | Every acknowledgement is accounted for; 30 million messages read. Never two bad disks of one journal |
+| P2 to P6 | held | Every acknowledgement is accounted for; 30 million messages read. Two bad disks in the third check |
 | P7 to P9 | held | No duplicate, disorder, fatal error or stuck producer, in either client. `REFUSAL_HEARD_LATE` passes. No producer was evicted on purpose |
-| P10 | not checked | |
+| P10 | held | 6c612fca: small tenants' 45 retries of deleted batches got their offsets through churn, a move and a failover. The churning tenants' own were stored twice, a known issue |
 | P11, P12 | held | No refused write was read, and every refusal was retriable |
 | P13 | held | Also with two nodes' clocks 30 days ahead. Retention was never changed |
 | P14 | held | Two deleted topics, one of them moved, left all files within 20 s. Not expired messages, or damaged files |
@@ -56,13 +75,13 @@ TLS, logins and the scripts' direct questions were not repeated. The table below
 | P26 | held | Six nodes raced to create 510 names through three faults of the controller, and none succeeded twice. No huge requests |
 | P27 | held | 84 pipelines of a change and its reading |
 | P28, P29 | held | `RETURN_CUT_OFF`; with one node down, a second was killed on a yes, twice, and writes went on. Not with damage |
-| P30 | not checked | |
-| P31 | **broken** | By default settings, and on the starved machine. Otherwise 5.6 s at worst in the runs above, and 8.0 s in two other runs of `MINORITY_SPLIT` |
+| P30 | held in part | 6c612fca, seed 88301: no lasting difference in 4,703 requests of every version. 11 of 24 sequences had no verdict, on starved cores |
+| P31 | **broken** | By default settings, and on starved machines. Otherwise 5.6 s at worst in the runs above, and 8.0 s in two other runs of `MINORITY_SPLIT` |
 | P32 | held | 17.5 s at worst |
 | P33 to P36 | held | Old, empty and damaged disks; whole after every fault; no node exited unasked; SIGTERM was in time |
 | P37 | held | With two of three controllers down, the 8 partitions that lay elsewhere took writes, and a new client started |
-| P38 | held for Java and librdkafka | kafkajs not checked |
-| P39 | not checked | |
+| P38 | **broken** for kafkajs | See above. With one partition a send it held through six kills, and with the wrappers through three freezes (7a3b73f0). Java and librdkafka held |
+| P39 | held | 7a3b73f0: with two old disks and the third down, none of 512 questions got a stale answer, and `status` said who was awaited |
 | P40 | held | Another node's disk, a foreign folder and a twin. Not another cluster's disk or format |
 | P41 | held | Growing, shrinking, maintenance and replacing a controller. A node that is gone for good only at 0d70a3f |
 | P42 to P49 | held | Over 9,000 moves. Not the quotas or sizes of P48 |
@@ -70,17 +89,22 @@ TLS, logins and the scripts' direct questions were not repeated. The table below
 | P52, P53 | held | Over 190,000 commits; 12 groups' offsets outlived the wrong clocks |
 | P54 | held | Over 4,000 listings by the Java client, none incomplete. Other clients not checked |
 | P55 | held | Both protocols; no second owner in `MINORITY_SPLIT` |
-| P56 | not checked | |
+| P56 | held | 7a3b73f0: 235 MB of groups failed over towards a 128 MB heap. Small groups waited 1.1 s at most, and no offset was lost. No unreadable group |
 | P57 | held | A recreated topic and a recreated tenant had no offsets |
 | P58 | held | One node's disk filled. Not all at once, or who is refused first |
 | P59, P60 | held | A stored batch's retry was confirmed over quota and while suspended. Only `stored-bytes` and `partitions` were exceeded |
 | P61 to P63 | held | Old copies of all controllers halted; after `accept-loss` all 156 messages remained, some in moved partitions, and no producer id came twice |
-| P64 | not checked | |
+| P64 | held | 7a3b73f0: nothing went on without `--yes`. A running and a resuming Java consumer read all 100 new messages, and the 40 given up were set aside. No moved partition |
 | P65, P66 | held | Plain text on four ports; equal refusals for known and unknown logins; logins beside 800 strangers. No foreign certificates |
 | P67 | held | 14 requests at each node, about a neighbour's real and invented names, got equal answers. One version of each |
-| P68 | not checked | |
+| P68 | **limits missed** | 739cd0ad, `bin/neighbours --seconds 5`, sharing six cores with the attacker: no crash, and 19 of 26 cases within limits. Old reads took 106 to 682 ms in five, and all requests 0.3 to 0.7 s beside `generated`. `filling-disks` was starved, and has no verdict |
 | P69 to P71 | held | A tenant recreated with a node frozen; a suspension and a revocation closed connections at once; no password in any node's file. Not operators' revocation |
-| P72 | not checked | |
+| P72 | held | 6c612fca: foreign, expired and other hosts' certificates opened none of 26 routes and couldn't join; a node's opened two. Four bad renewals were refused; a warning came at 13 days, not 15 |
 | P73, P74 | held | 24 routes refused without a login, and with a foreign `Host`; changes were logged, and a hostile name forged no line |
-| P75 to P82, P84 | not checked | |
+| P75, P76, P79, P80 | not checked | |
+| P77 | held | 739cd0ad, five nodes: with 1,000 and with 150,000 written partitions, no flush or entry in 20 idle seconds, and a kill moved 15 journals |
+| P78 | held | The same cluster at 300 messages a second: each restart moved 15 to 19 journals, every message was verified, and the longest stall was 0.3 s |
+| P81 | held in part | 739cd0ad, 3.5 minutes with 210,000 producers and 4.7 GB written: heap 24 to 29 MB, about 230 open files, and 351 MB of disk throughout |
+| P82 | held in part | 6c612fca: the README's first commands and the four clients' snippets ran as written. `bin/quire demo` verified every message at 7be32d7a. Not `bin/test`, or the runbook |
+| P84 | held | 7a3b73f0: among nodes patched to be newer, a node served through unknown fields and messages, and stopped at an unknown change. No unknown journal entry |
 | P83, P85 | held | Exit codes 2 and 3, `status` without a controller, and `journal verify` on a changed byte. Not the alerts |
