@@ -9,3 +9,6 @@
 **Test.** `UnequalHeapsTest`. Every simulated node had the same heap.
 
 **Cost.** A field in each node's row and in its hello. One small node makes its journals forget producers sooner.
+
+**Found in review.** Each leader counted all the cluster's journals at every change of the topology, so a failover's work grew with the square of their number. Only one that is near its limit does now
+(`ProducerExpiryTest.aLeaderWithFewProducers…`).

@@ -62,7 +62,7 @@ final class DecommissionCommand implements Runnable {
             return List.of("%d of %d replicas moved, %d on the way".formatted(heldAtFirst - held, heldAtFirst, moving));
         }
         return cluster.node(id).filter(DecommissionCommand::mayHoldUsage).isPresent()
-                ? List.of("the tenants' usage that it holds isn't on two other nodes yet")
+                ? List.of("the tenants' usage that it holds isn't on two other nodes yet; if that lasts, see its log")
                 : List.of();
     }
 

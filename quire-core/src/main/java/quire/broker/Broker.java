@@ -97,9 +97,9 @@ public interface Broker {
     /** Sets what answers {@link #askFrontEnd} here. It is called on the engine thread, and declines by failing its result. */
     default void answerWith(Function<byte[], CompletableFuture<byte[]>> frontEnd) {}
 
-    /** Like {@link #askFrontEnd}, for tenants' totals. True once the node has saved them. */
-    default CompletableFuture<Boolean> copyUsage(int node, byte[] totals) {
-        return CompletableFuture.completedFuture(false);
+    /** Like {@link #askFrontEnd}, for tenants' totals. It is answered once the node has saved them. */
+    default CompletableFuture<Optional<byte[]>> copyUsage(int node, byte[] totals) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Like {@link #answerWith}, for {@link #copyUsage}. */

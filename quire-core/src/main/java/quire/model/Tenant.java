@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param quotas only those that were set explicitly
  * @param suspended whether its logins and all writes to its topics are refused
  * @param deleted the row is kept only for its id, so that the next tenant of this name adopts nothing of the last
+ * @param formerId of a deleted row, the id that its tenant had, so that its last bill has nothing of those before it
  */
 public record Tenant(
         String name,
@@ -21,7 +22,8 @@ public record Tenant(
         boolean hasHadLogin,
         Map<Quota, Long> quotas,
         boolean suspended,
-        boolean deleted) {
+        boolean deleted,
+        TenantId formerId) {
     /** Names the row that holds the quotas of tenants that have none of their own. */
     public static final String DEFAULTS = "*";
 
@@ -34,6 +36,17 @@ public record Tenant(
         quotas = Map.copyOf(quotas);
     }
 
+    public Tenant(
+            String name,
+            TenantId id,
+            List<Login> logins,
+            boolean hasHadLogin,
+            Map<Quota, Long> quotas,
+            boolean suspended,
+            boolean deleted) {
+        this(name, id, logins, hasHadLogin, quotas, suspended, deleted, TenantId.FIRST);
+    }
+
     /** As it is asked for. The controller gives it its id. */
     public Tenant(String name, List<Login> logins, Map<Quota, Long> quotas) {
         this(name, TenantId.FIRST, logins, false, quotas, false, false);
@@ -41,7 +54,7 @@ public record Tenant(
 
     /** What is left when the tenant that has this name and id is deleted. */
     public static Tenant afterDeletion(String name, TenantId id) {
-        return new Tenant(name, id.afterDeletion(), List.of(), false, Map.of(), false, true);
+        return new Tenant(name, id.afterDeletion(), List.of(), false, Map.of(), false, true, id);
     }
 
     public static boolean isLegalName(String name) {
@@ -66,19 +79,19 @@ public record Tenant(
     }
 
     private Tenant withLogins(List<Login> newLogins) {
-        return new Tenant(name, id, newLogins, hasHadLogin, quotas, suspended, deleted);
+        return new Tenant(name, id, newLogins, hasHadLogin, quotas, suspended, deleted, formerId);
     }
 
     public Tenant withQuotas(Map<Quota, Long> newQuotas) {
-        return new Tenant(name, id, logins, hasHadLogin, newQuotas, suspended, deleted);
+        return new Tenant(name, id, logins, hasHadLogin, newQuotas, suspended, deleted, formerId);
     }
 
     public Tenant withSuspension(boolean isSuspended) {
-        return new Tenant(name, id, logins, hasHadLogin, quotas, isSuspended, deleted);
+        return new Tenant(name, id, logins, hasHadLogin, quotas, isSuspended, deleted, formerId);
     }
 
     public Tenant withId(TenantId newId) {
-        return new Tenant(name, newId, logins, hasHadLogin, quotas, suspended, deleted);
+        return new Tenant(name, newId, logins, hasHadLogin, quotas, suspended, deleted, formerId);
     }
 
     public void write(ByteWriter out) {
@@ -89,6 +102,10 @@ public record Tenant(
                 .structs(new TreeMap<>(quotas).entrySet(), Quota::write)
                 .bool(suspended)
                 .bool(deleted);
+        // Most rows have none, and a missing field reads as just that.
+        if (!formerId.equals(TenantId.FIRST)) {
+            out.struct(formerId, TenantId::write);
+        }
     }
 
     public static Tenant read(ByteReader in) {
@@ -99,6 +116,7 @@ public record Tenant(
                 in.bool(),
                 Quota.readKnown(in),
                 in.bool(),
-                in.bool());
+                in.bool(),
+                in.struct(TenantId::read));
     }
 }

@@ -39,6 +39,13 @@ public final class Tenants {
         return tenant == null ? TenantId.FIRST : tenant.id();
     }
 
+    /** Whether the stamp is that of a tenant whose name another has had since, even one that has been deleted too. */
+    public boolean isSuperseded(String name, long stamp) {
+        return byName.get(name) instanceof Tenant last
+                && !last.id().owns(stamp)
+                && !(last.deleted() && last.formerId().owns(stamp));
+    }
+
     /** In no particular order. It may include the row of {@link Tenant#DEFAULTS}. */
     public List<Tenant> all() {
         return byName.values().stream().filter(tenant -> !tenant.deleted()).toList();

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -30,11 +31,9 @@ import quire.kafka.quota.Totals;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.JournalRow;
-import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Topology;
 import quire.node.UsageShare.Id;
-import quire.node.UsageShare.Row;
 
 /**
  * Keeps each node's share of the tenants' totals on three nodes, its keepers. Whoever has a share sends the keepers the rows
@@ -45,22 +44,10 @@ final class UsageCopies {
     private static final Logger LOG = LoggerFactory.getLogger(UsageCopies.class);
     private static final int ROUND_SECONDS = 5;
     private static final int PATIENCE_SECONDS = 2;
-    private static final int ROWS_AT_ONCE = 5000;
     private static final int MOST_WAITING = 32;
 
     /** Copies are never deleted, so only a few nodes may stand in, or restarts would bring every share to every node. */
     private static final int STAND_INS = 2;
-
-    /** What one run of a keeper has confirmed of one share. Its next run may have another disk. */
-    private static final class Feed {
-        final Member keeper;
-        long confirmedChange;
-        CompletableFuture<Void> sending = completedFuture(null);
-
-        Feed(Member keeper) {
-            this.keeper = keeper;
-        }
-    }
 
     private final Path data;
     private final Broker broker;
@@ -70,8 +57,9 @@ final class UsageCopies {
             1, Thread.ofPlatform().name("usage-copies").daemon().factory(), new DiscardPolicy());
     private final AtomicInteger waiting = new AtomicInteger();
     private final Map<Id, UsageShare> shares = new HashMap<>();
-    private final Map<Id, Map<Integer, Feed>> feeds = new HashMap<>();
+    private final Map<Id, Map<Integer, UsageFeed>> feeds = new HashMap<>();
     private boolean isListed;
+    private boolean hasRecalled;
     private long seconds;
     private volatile boolean hasHandedOver;
 
@@ -157,16 +145,20 @@ final class UsageCopies {
         return CompletableFuture.supplyAsync(() -> keep(new ByteReader(message)), thread);
     }
 
+    /** A message without rows asks for those that are kept here. */
     private byte[] keep(ByteReader in) {
         waiting.decrementAndGet();
         var id = new Id(in.int32(), in.int64());
-        if (!readAll() || !share(id).keep(in.structs(Totals::read))) {
+        List<Totals> received = in.structs(Totals::read);
+        if (!readAll() || !share(id).keep(received)) {
             throw new IllegalStateException("not saved");
         }
         if (id.node() == broker.nodeId() && id.sinceMillis() == sinceMillis.getAsLong()) {
-            accounts.catchUp(share(id).all());
+            accounts.catchUp(share(id).all(), hasRecalled);
         }
-        return new byte[0];
+        return new ByteWriter()
+                .structs(received.isEmpty() ? share(id).all() : List.of(), Totals::write)
+                .toArray();
     }
 
     private void roundIfDue() {
@@ -186,20 +178,49 @@ final class UsageCopies {
             return completedFuture(false);
         }
         var ownId = new Id(broker.nodeId(), sinceMillis.getAsLong());
-        if (ownId.sinceMillis() != 0) {
-            UsageShare ownShare = share(ownId);
-            accounts.catchUp(ownShare.all());
-            ownShare.prune();
-            accounts.totals().forEach(ownShare::raise);
+        boolean mustRecall = ownId.sinceMillis() != 0 && !hasRecalled;
+        return mustRecall ? recall(share(ownId)).thenComposeAsync(_ -> spreadAll(ownId), thread) : spreadAll(ownId);
+    }
+
+    /**
+     * This disk may be an old copy. Once the keepers had this run's counts, nobody could tell those from what it lacks, so they
+     * are asked first. If none answers, none would have taken the counts either.
+     */
+    private CompletableFuture<Void> recall(UsageShare own) {
+        Topology topology = broker.cluster().topology();
+        byte[] question = UsageFeed.message(own.id, List.of());
+        List<CompletableFuture<Optional<byte[]>>> answers = candidatesFor(own.id.node(), topology).stream()
+                .filter(node -> node.id() != broker.nodeId())
+                .map(node -> broker.copyUsage(node.id(), question))
+                .toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                .thenRunAsync(
+                        () -> {
+                            List<byte[]> heard = answers.stream()
+                                    .flatMap(answer -> answer.join().stream())
+                                    .toList();
+                            heard.forEach(rows ->
+                                    new ByteReader(rows).structs(Totals::read).forEach(own::raise));
+                            accounts.catchUp(own.all(), hasRecalled);
+                            hasRecalled |= !heard.isEmpty();
+                        },
+                        thread);
+    }
+
+    private CompletableFuture<Boolean> spreadAll(Id ownId) {
+        boolean hasOwn = hasRecalled && ownId.sinceMillis() != 0;
+        if (hasOwn) {
+            accounts.catchUp(share(ownId).all(), true);
+            share(ownId).takeCounts();
         }
         boolean isLeaving = isLeaving();
         Topology topology = broker.cluster().topology();
         CompletableFuture<Boolean> copied = completedFuture(false);
-        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && ownId.sinceMillis() != 0);
+        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && hasOwn);
         for (UsageShare share : shares.values()) {
             CompletableFuture<Integer> copies = spread(share, topology);
             handedOver = handedOver.thenCombine(copies, (others, count) -> others && count >= JournalRow.MIN_COPIES);
-            if (share.id.equals(ownId)) {
+            if (hasOwn && share.id.equals(ownId)) {
                 copied = copies.thenApply(count -> count > 0);
             }
         }
@@ -211,56 +232,31 @@ final class UsageCopies {
 
     /** Gives the number of other nodes that have confirmed the share as it is now. */
     private CompletableFuture<Integer> spread(UsageShare share, Topology topology) {
-        Map<Integer, Feed> ofShare = feeds.computeIfAbsent(share.id, _ -> new HashMap<>());
-        long wanted = share.lastChange();
+        Map<Integer, UsageFeed> ofShare = feeds.computeIfAbsent(share.id, _ -> new HashMap<>());
         CompletableFuture<Integer> copies = completedFuture(0);
-        for (NodeInfo keeper : keepersOf(share.id.node(), topology)) {
+        int wanted = JournalRow.COPIES;
+        for (NodeInfo keeper : candidatesFor(share.id.node(), topology)) {
+            if (wanted-- <= 0) {
+                break;
+            }
             if (keeper.id() != broker.nodeId() && share.read()) {
-                Feed feed = ofShare.merge(
+                UsageFeed feed = ofShare.merge(
                         keeper.id(),
-                        new Feed(keeper.member()),
+                        new UsageFeed(share, keeper.member(), broker, thread),
                         (old, now) -> old.keeper.equals(now.keeper) ? old : now);
-                // What is on its way may be older than what is wanted.
-                CompletableFuture<Void> sent = feed.sending.thenCompose(_ -> send(share, feed, wanted));
-                copies = copies.thenCombine(sent, (count, _) -> count + (feed.confirmedChange >= wanted ? 1 : 0));
+                // One that is full or out of reach is still tried, and another stands in.
+                wanted += feed.isFailing() ? 1 : 0;
+                copies = copies.thenCombine(feed.send(), (count, hasAll) -> count + (hasAll ? 1 : 0));
             }
         }
         return copies;
     }
 
-    private CompletableFuture<Void> send(UsageShare share, Feed feed, long wanted) {
-        if (feed.sending.isDone()) {
-            feed.sending = sendUpTo(share, feed, wanted);
-        }
-        return feed.sending;
-    }
-
-    private CompletableFuture<Void> sendUpTo(UsageShare share, Feed feed, long wanted) {
-        if (feed.confirmedChange >= wanted) {
-            return completedFuture(null);
-        }
-        List<Row> rows = share.changedAfter(feed.confirmedChange, ROWS_AT_ONCE);
-        long upTo =
-                rows.size() < ROWS_AT_ONCE ? share.lastChange() : rows.getLast().change();
-        byte[] message = new ByteWriter()
-                .int32(share.id.node())
-                .int64(share.id.sinceMillis())
-                .structs(rows, (row, out) -> row.totals().write(out))
-                .toArray();
-        return broker.copyUsage(feed.keeper.node(), message)
-                .thenComposeAsync(
-                        isSaved -> {
-                            if (!isSaved) {
-                                return completedFuture(null);
-                            }
-                            feed.confirmedChange = upTo;
-                            return sendUpTo(share, feed, wanted);
-                        },
-                        thread);
-    }
-
-    /** The node itself and those after it by id, on other hosts and in other racks as far as there are any. */
-    static List<NodeInfo> keepersOf(int node, Topology topology) {
+    /**
+     * The node itself and those after it by id, on other hosts and in other racks as far as there are any. The first three are its
+     * keepers, and the rest may stand in.
+     */
+    static List<NodeInfo> candidatesFor(int node, Topology topology) {
         List<NodeInfo> ring = new ArrayList<>(topology.nodes().tailMap(node).values());
         ring.addAll(topology.nodes().headMap(node).values());
         ring.removeIf(each -> each.duty() == NodeInfo.Duty.DECOMMISSION);
@@ -274,7 +270,6 @@ final class UsageCopies {
                 .sorted(Comparator.comparing(crowding::get))
                 .limit(JournalRow.COPIES + STAND_INS)
                 .filter(NodeInfo::isRunning)
-                .limit(JournalRow.COPIES)
                 .toList();
     }
 }

@@ -101,7 +101,9 @@ final class UsageShare {
                 return false;
             }
             put(held.max(totals));
-        } else if (held == null || accounts.isOfPresentTenant(totals)) {
+        } else if (held == null
+                || accounts.isOfPresentTenant(totals)
+                || (accounts.isSuperseded(held) && !accounts.isSuperseded(totals))) {
             put(totals);
         } else {
             return false;
@@ -109,12 +111,22 @@ final class UsageShare {
         return true;
     }
 
+    /** Of the node's own share. Deleted tenants stay forgotten, or an idle node would send them again at every round. */
+    void takeCounts() {
+        for (Totals totals : accounts.totals()) {
+            if (rows.containsKey(totals.tenant()) || !accounts.isGone(totals.tenant())) {
+                raise(totals);
+            }
+        }
+        prune();
+    }
+
     private void put(Totals totals) {
         rows.put(totals.tenant(), new Row(totals, ++lastChange));
     }
 
     /** Forgets deleted tenants each time that the rows have doubled, as the accounts do. */
-    void prune() {
+    private void prune() {
         if (rows.size() >= pruningSize) {
             rows.keySet().removeIf(accounts::isGone);
             pruningSize = Math.max(FIRST_PRUNING_SIZE, 2 * rows.size());

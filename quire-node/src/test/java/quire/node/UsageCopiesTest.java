@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +46,7 @@ class UsageCopiesTest {
     private final ClusterState cluster = new ClusterState();
     private final Map<Integer, Run> running = new ConcurrentHashMap<>();
     private final AtomicInteger messages = new AtomicInteger();
+    private final Set<Set<Integer>> cuts = ConcurrentHashMap.newKeySet();
     private final Path root;
     private long incarnation;
 
@@ -80,15 +83,16 @@ class UsageCopiesTest {
             };
         }
 
-        private CompletableFuture<Boolean> send(int node, byte[] message) {
+        private CompletableFuture<Optional<byte[]>> send(int node, byte[] message) {
             messages.incrementAndGet();
             Run other = running.get(node);
-            var receiver = other == null || !equals(running.get(id)) ? null : other.keeper;
+            var receiver =
+                    other == null || !equals(running.get(id)) || cuts.contains(Set.of(id, node)) ? null : other.keeper;
             return receiver == null
-                    ? completedFuture(false)
+                    ? completedFuture(Optional.empty())
                     : receiver.apply(message)
-                            .handle((_, failure) -> failure == null)
-                            .completeOnTimeout(false, 30, TimeUnit.SECONDS);
+                            .handle((answer, _) -> Optional.<byte[]>ofNullable(answer))
+                            .completeOnTimeout(Optional.empty(), 30, TimeUnit.SECONDS);
         }
 
         Run count(String tenant, int requests) {
@@ -139,6 +143,103 @@ class UsageCopiesTest {
 
         assertThat(billed("shop")).isEqualTo(107);
         assertThat(restored.accounts.usage("shop").requests()).isEqualTo(107);
+    }
+
+    @Test
+    void soDoesOneThatHasCountedMoreThanTheCopyLacksBeforeItHearsThem() throws IOException {
+        node(1).count("shop", 100);
+        settle();
+
+        restartOnAnOldDisk(40, 70);
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(170);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a node can't wait for every keeper that it ever had",
+            withExceptions = AssertionError.class)
+    void andOneThatHearsOnlyStandInsAtFirst() throws IOException {
+        node(1).count("shop", 100);
+        settle();
+        cutOff(1, 2, 3);
+        cutOff(4, 2, 3);
+        cutOff(5, 2, 3);
+
+        restartOnAnOldDisk(40, 70);
+        settle();
+        cuts.clear();
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(170);
+    }
+
+    @Test
+    void nothingIsCountedTwiceAcrossRestartsOnTheSameDisk() throws IOException {
+        for (int run = 0; run < 3; run++) {
+            restartOnAnOldDisk(10 * run, 5);
+            settle();
+            node(1).count("shop", 5);
+            settle();
+        }
+
+        assertThat(billed("shop")).isEqualTo(30);
+    }
+
+    @Test
+    void othersStandInForKeepersThatRunButKeepNothing() {
+        cutOff(1, 2, 3);
+        node(1).count("shop", 10);
+        settle();
+
+        kill(1);
+
+        assertThat(billed("shop")).isEqualTo(10);
+    }
+
+    @Test
+    void norDoSuchKeepersHoldUpARetiringNode() {
+        cutOff(1, 2, 3);
+        node(1).count("shop", 10);
+        commit(new Change.PutNode(info(1).with(NodeInfo.Duty.DECOMMISSION)));
+
+        settle();
+
+        assertThat(node(1).copies.hasHandedOver()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "it goes on serving, and no other node can hear", withExceptions = AssertionError.class)
+    void whatANodeCountedWhileCutOffOutlastsItsDisk() throws IOException {
+        cutOff(1, 2, 3, 4, 5);
+        node(1).count("shop", 10);
+        settle();
+
+        kill(1);
+        cuts.clear();
+        start(new Run(1, 2));
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "there are three copies, as of a message", withExceptions = AssertionError.class)
+    void aShareOutlastsAllThreeOfItsDisks() throws IOException {
+        node(1).count("shop", 10);
+        settle();
+
+        cutOff(4, 1, 2, 3);
+        cutOff(5, 1, 2, 3);
+        List.of(1, 2, 3).forEach(this::kill);
+        cuts.clear();
+        for (int id = 1; id <= 3; id++) {
+            start(new Run(id, 2));
+        }
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(10);
     }
 
     @Test
@@ -217,6 +318,51 @@ class UsageCopiesTest {
     }
 
     @Test
+    void norIsItsLastBillRaisedOnceItIsDeletedToo() {
+        node(1).count("shop", 100);
+        settle();
+        commit(new Change.RemoveTenant("shop"));
+        commit(new Change.PutTenant(tenant("shop", 7)));
+        node(2).count("shop", 3);
+        settle();
+
+        commit(new Change.RemoveTenant("shop"));
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(3);
+    }
+
+    @Test
+    void evenByANodeThatNeverSawIt() {
+        node(1).count("shop", 100);
+        settle();
+
+        commit(
+                new Change.RemoveTenant("shop"),
+                new Change.PutTenant(tenant("shop", 7)),
+                new Change.RemoveTenant("shop"));
+        settle();
+
+        assertThat(billed("shop")).isZero();
+    }
+
+    @Test
+    void nothingIsSentForDeletedTenants() {
+        List<String> names = IntStream.range(0, 100).mapToObj(n -> "t" + n).toList();
+        commit(names.stream().map(name -> new Change.PutTenant(tenant(name, 1))).toArray(Change[]::new));
+        node(1).accounts
+                .restore(
+                        names.stream().map(name -> new Totals(name, 1, 1, 2, 3)).toList());
+        commit(names.stream().map(Change.RemoveTenant::new).toArray(Change[]::new));
+        settle();
+
+        messages.set(0);
+        settle();
+
+        assertThat(messages).hasValue(0);
+    }
+
+    @Test
     void thirtyThousandTenantsAreCopiedAndThenNothingIsSent() {
         List<String> names = IntStream.range(0, 30_000).mapToObj(n -> "t" + n).toList();
         commit(names.stream().map(name -> new Change.PutTenant(tenant(name, 1))).toArray(Change[]::new));
@@ -238,9 +384,20 @@ class UsageCopiesTest {
         commit(new Change.PutNode(
                 new NodeInfo(info(2).member(), info(1).address(), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL)));
 
-        assertThat(UsageCopies.keepersOf(1, cluster.topology()))
+        assertThat(UsageCopies.candidatesFor(1, cluster.topology()))
                 .extracting(NodeInfo::id)
-                .containsExactly(1, 3, 4);
+                .containsExactly(1, 3, 4, 5, 2);
+    }
+
+    private void restartOnAnOldDisk(int saved, int countedAtOnce) throws IOException {
+        kill(1);
+        var restored = new Run(1, 1);
+        restored.accounts.restore(List.of(new Totals("shop", 1, 0, 0, saved)));
+        start(restored.count("shop", countedAtOnce));
+    }
+
+    private void cutOff(int node, int... others) {
+        IntStream.of(others).forEach(other -> cuts.add(Set.of(node, other)));
     }
 
     /** A row takes a round to reach the keepers, one to be passed on, and one for what that brings back. */

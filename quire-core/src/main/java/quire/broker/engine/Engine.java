@@ -475,9 +475,8 @@ public final class Engine implements Broker {
     }
 
     @Override
-    public CompletableFuture<Boolean> copyUsage(int node, byte[] totals) {
-        return this.<Optional<byte[]>>onEngine(answer -> frontEndCalls.ask(node, totals, true, answer))
-                .thenApply(Optional::isPresent);
+    public CompletableFuture<Optional<byte[]>> copyUsage(int node, byte[] totals) {
+        return onEngine(answer -> frontEndCalls.ask(node, totals, true, answer));
     }
 
     @Override

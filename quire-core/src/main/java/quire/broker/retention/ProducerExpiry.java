@@ -54,7 +54,7 @@ public final class ProducerExpiry {
         if (producers.size() == 0) {
             return;
         }
-        int limit = maxProducersPerJournal();
+        int limit = maxProducersPerJournal(producers.size());
         long staleBefore = nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS;
         List<Payload.ProducerCutoff> cutoffs = producers.size() > limit
                 ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf)
@@ -67,19 +67,25 @@ public final class ProducerExpiry {
         }
     }
 
-    /** Every leader asks at every tick, and the answer takes a look at all the cluster's journals. */
-    private int maxProducersPerJournal() {
+    /** Every leader asks at every tick, and the answer may take a look at all the cluster's journals. */
+    private int maxProducersPerJournal(int held) {
         Topology topology = cluster.topology();
-        if (topology != counted) {
+        if (topology != counted || held > maxProducers) {
             counted = topology;
             // Every replica holds the table, and heaps may differ.
             int least = topology.journal(journal).replicas().stream()
                     .mapToInt(id -> topology.node(id) instanceof NodeInfo node ? node.maxProducers() : 0)
                     .filter(room -> room > 0)
                     .reduce(maxProducersPerNode, Math::min);
-            maxProducers = maxProducersIn(topology, least);
+            maxProducers = limitFor(held, topology, least);
         }
         return maxProducers;
+    }
+
+    /** Exact only near the limit, or each leader would visit every journal at every failover. */
+    static int limitFor(int held, Topology topology, int maxProducersPerNode) {
+        int atLeast = shareAmong(topology.journals().size(), topology, maxProducersPerNode);
+        return held <= atLeast ? atLeast : maxProducersIn(topology, maxProducersPerNode);
     }
 
     static int maxProducersIn(Topology topology, int maxProducersPerNode) {
@@ -87,6 +93,10 @@ public final class ProducerExpiry {
         long journals = topology.journals().stream()
                 .filter(row -> row.kind() != JournalKind.GROUPS)
                 .count();
+        return shareAmong(journals, topology, maxProducersPerNode);
+    }
+
+    private static int shareAmong(long journals, Topology topology, int maxProducersPerNode) {
         long share = (long) maxProducersPerNode * topology.nodes().size() / (JournalRow.COPIES * Math.max(1, journals));
         return Math.clamp(share, 1, MAX_PER_JOURNAL);
     }

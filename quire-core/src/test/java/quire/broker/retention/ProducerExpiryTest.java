@@ -3,7 +3,9 @@ package quire.broker.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
+import java.util.AbstractList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import quire.model.Address;
@@ -41,6 +43,27 @@ class ProducerExpiryTest {
         long most = ProducerExpiry.maxProducersIn(topology, PRODUCERS_PER_NODE_AT_TEN_GIB);
 
         assertThat(most * (stateBytes(2) - stateBytes(1))).isLessThan(Messages.MAX_BYTES / 2);
+    }
+
+    @Test
+    void aLeaderWithFewProducersVisitsNoOtherJournal() {
+        List<JournalRow> journals = new AbstractList<>() {
+            @Override
+            public JournalRow get(int id) {
+                throw new AssertionError("visited journal " + id);
+            }
+
+            @Override
+            public int size() {
+                return 10_000;
+            }
+        };
+        var node = new NodeInfo(
+                new Member(1, 1, 1), new Address("host", 1), "", NodeInfo.Liveness.LIVE, NodeInfo.Duty.NORMAL);
+        var topology = new Topology(new TreeMap<>(Map.of(1, node)), journals);
+
+        assertThat(ProducerExpiry.limitFor(100, topology, PRODUCERS_PER_NODE_AT_TEN_GIB))
+                .isGreaterThanOrEqualTo(100);
     }
 
     /** Each producer has written more batches than are remembered. */

@@ -3,7 +3,6 @@ package quire.kafka.quota;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import quire.model.Quota;
-import quire.model.Tenant;
 import quire.model.Tenants;
 import quire.security.AuditShare;
 import quire.security.TokenBucket;
@@ -54,8 +53,7 @@ final class Account {
 
     /** Whether its tenant has been deleted, and another has been given the name. */
     boolean isSuperseded() {
-        Tenant current = tenants.named(tenant);
-        return current != null && !current.id().owns(tenantId);
+        return tenants.isSuperseded(tenant, tenantId);
     }
 
     synchronized void restore(Totals earlier) {
@@ -65,14 +63,14 @@ final class Account {
     }
 
     /** See {@link Accounts#catchUp}. */
-    synchronized void catchUp(Totals kept) {
-        catchUp(Quota.BYTES_IN, kept.bytesIn());
-        catchUp(Quota.BYTES_OUT, kept.bytesOut());
-        catchUp(Quota.REQUESTS, kept.requests());
+    synchronized void catchUp(Totals kept, boolean mayHaveThisRuns) {
+        catchUp(Quota.BYTES_IN, kept.bytesIn(), mayHaveThisRuns);
+        catchUp(Quota.BYTES_OUT, kept.bytesOut(), mayHaveThisRuns);
+        catchUp(Quota.REQUESTS, kept.requests(), mayHaveThisRuns);
     }
 
-    private void catchUp(Quota rate, long kept) {
-        if (kept > totals[rate.ordinal()]) {
+    private void catchUp(Quota rate, long kept, boolean mayHaveThisRuns) {
+        if (kept > (mayHaveThisRuns ? totals : inherited)[rate.ordinal()]) {
             inherit(rate, kept - inherited[rate.ordinal()]);
         }
     }

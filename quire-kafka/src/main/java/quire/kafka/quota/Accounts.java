@@ -51,7 +51,7 @@ public final class Accounts {
 
     /** Whether their tenant has been deleted, and another has been given the name. */
     public boolean isSuperseded(Totals totals) {
-        return tenants.named(totals.tenant()) != null && !isOfPresentTenant(totals);
+        return tenants.isSuperseded(totals.tenant(), totals.tenantId());
     }
 
     public boolean isOfPresentTenant(Totals totals) {
@@ -66,11 +66,13 @@ public final class Accounts {
     /**
      * Takes in what other nodes have kept of this one's totals. More than this run has ever shown can only be from an
      * earlier one, whose last counts the disk had lost, so this run's counts go on top of it.
+     *
+     * @param mayHaveThisRuns false until this run has given its counts to any keeper. All is then from earlier ones.
      */
-    public void catchUp(List<Totals> kept) {
+    public void catchUp(List<Totals> kept, boolean mayHaveThisRuns) {
         for (Totals totals : kept) {
             if (isOfPresentTenant(totals) && !isGone(totals.tenant())) {
-                of(totals.tenant()).catchUp(totals);
+                of(totals.tenant()).catchUp(totals, mayHaveThisRuns);
             }
         }
     }
@@ -128,7 +130,7 @@ public final class Accounts {
                 .map(tenant -> usage(tenant, deadlineNanos))
                 .filter(usage -> usage.storedBytes() > 0
                         || usage.unsizedPartitions() > 0
-                        || byTenant.containsKey(usage.tenant()))
+                        || (byTenant.get(usage.tenant()) instanceof Account open && !open.isSuperseded()))
                 .toList();
     }
 
@@ -157,8 +159,11 @@ public final class Accounts {
                 }
             }
         }
-        Account account = find(tenant);
-        return account == null ? new Usage(tenant, 0, 0, 0, 0, bytes, unsized) : account.usage(bytes, unsized);
+        // A starting node may be polled, and its stale metadata must cost no account.
+        Account account = byTenant.get(tenant);
+        return account == null || account.isSuperseded()
+                ? new Usage(tenant, 0, 0, 0, 0, bytes, unsized)
+                : account.usage(bytes, unsized);
     }
 
     private boolean isAwaited(Route route) {
