@@ -10,4 +10,7 @@ long, but not that. A node waits twice as long before each further resignation f
 **A second way.** One schedule in 20,000 stalled on an old piece. It had expired during the search, the two sound replicas had dropped it and refused, and the read stayed with the slow third for 10 s. A search
 now lets go of a read whose offset has been deleted.
 
+**Found in review.** To let go of its read, a search held on to it, and so to the last 256 KB that it had read. A tenant may have 512 searches kept on each journal for two minutes,
+so retries could fill the heap. It now keeps only a read that is under way (`LogSearchTest`).
+
 **Tests.** `EvictedProducerTest.aLeaderWhoseDiskIsTooSlow…` and `.aSearchDoesNotWaitForASlowDisk…`. **Cost.** That failover.

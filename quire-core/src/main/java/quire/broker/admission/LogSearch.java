@@ -42,7 +42,9 @@ final class LogSearch {
 
     private byte @Nullable [] found;
     private long bytesRead;
-    private CompletableFuture<List<CommittedBatch>> reading = CompletableFuture.completedFuture(List.of());
+    /** Let go of once it is done, since a search is kept for minutes. */
+    private @Nullable CompletableFuture<List<CommittedBatch>> reading;
+
     private long readingFrom;
     private long maxBytes = Long.MAX_VALUE;
     /** Until the index has been asked where the first batch is that reaches it. */
@@ -160,6 +162,7 @@ final class LogSearch {
         readingFrom = from;
         read.whenCompleteAsync(
                 (batches, failure) -> {
+                    reading = null;
                     if (failure != null) {
                         leg.completeExceptionally(failure);
                     } else if (batches.isEmpty() && from >= led.startOffset(route.pieceId())) {
@@ -174,7 +177,7 @@ final class LogSearch {
 
     /** The replicas that have dropped a piece refuse to read it, which leaves the read with whichever is too slow to have. */
     void skipIfDeleted(LedJournal led) {
-        if (!reading.isDone() && readingFrom < led.startOffset(route.pieceId())) {
+        if (reading != null && readingFrom < led.startOffset(route.pieceId())) {
             reading.complete(List.of());
         }
     }
