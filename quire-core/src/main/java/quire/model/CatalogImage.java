@@ -157,6 +157,10 @@ public final class CatalogImage {
         return digests;
     }
 
+    public byte[] fingerprint() {
+        return digest(digests);
+    }
+
     /** What the holder of an image with these digests lacks of this one. */
     public Difference beyond(List<byte[]> theirs) {
         return new Difference(
@@ -165,7 +169,7 @@ public final class CatalogImage {
                                 ? SAME
                                 : shelves.get(i))
                         .toList(),
-                digest(digests));
+                fingerprint());
     }
 
     /** The topics and tenants on the shelves that the holder of these digests lacks, but for any shelf that is unreadable. */

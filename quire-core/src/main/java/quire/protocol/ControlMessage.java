@@ -138,8 +138,12 @@ public sealed interface ControlMessage extends Message {
     /** From a controller that is accepting a loss, to a node that may know more, with the digests of its own catalog. */
     record Recall(List<byte[]> digests) implements ControlMessage {}
 
-    /** The answer to a {@link Recall}: the topics and tenants on the shelves that differ, as of that bookmark at least. */
-    record Recollection(CatalogImage.Rows rows, Bookmark upTo) implements ToController {
+    /**
+     * The answer to a {@link Recall}: the topics and tenants on the shelves that differ, as of that bookmark at least.
+     *
+     * @param isWhole false if the node's image is lost, damaged or older, so that others may know more of the same versions
+     */
+    record Recollection(CatalogImage.Rows rows, Bookmark upTo, boolean isWhole) implements ToController {
         @Override
         public Lane lane() {
             return Lane.BULK;

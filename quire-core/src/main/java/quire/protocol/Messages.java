@@ -325,8 +325,10 @@ public final class Messages {
             .add(
                     61,
                     Recollection.class,
-                    (m, out) -> out.struct(m.rows(), CatalogImage.Rows::write).struct(m.upTo(), Bookmark::write),
-                    in -> new Recollection(in.struct(CatalogImage.Rows::read), in.struct(Bookmark::read)))
+                    (m, out) -> out.struct(m.rows(), CatalogImage.Rows::write)
+                            .struct(m.upTo(), Bookmark::write)
+                            .bool(m.isWhole()),
+                    in -> new Recollection(in.struct(CatalogImage.Rows::read), in.struct(Bookmark::read), in.bool()))
             .add(43, Knock.class, (m, out) -> out.bool(m.answer()), in -> new Knock(in.bool()))
             .add(
                     44,

@@ -20,10 +20,15 @@ import quire.model.Topic;
  * disks, nothing else may tell of them.
  *
  * @param upTo the image and these rows have every such change up to here
+ * @param imageFingerprint of that image, or empty if the node has yet to save one that these rows complete
  */
-record CatalogAmendments(Bookmark upTo, CatalogImage.Rows rows) {
+record CatalogAmendments(Bookmark upTo, CatalogImage.Rows rows, byte[] imageFingerprint) {
     static final CatalogAmendments NONE =
-            new CatalogAmendments(Bookmark.NONE, new CatalogImage.Rows(List.of(), List.of(), List.of()));
+            new CatalogAmendments(Bookmark.NONE, new CatalogImage.Rows(List.of(), List.of(), List.of()), new byte[0]);
+
+    boolean complete(CatalogImage image) {
+        return Arrays.equals(imageFingerprint, image.fingerprint());
+    }
 
     CatalogImage.Rows appliedTo(CatalogImage.Rows image) {
         Set<Long> numbers = rows.topics().stream().map(Topic::number).collect(Collectors.toSet());
@@ -41,8 +46,11 @@ record CatalogAmendments(Bookmark upTo, CatalogImage.Rows rows) {
     }
 
     byte[] encode(long clusterId) {
-        ByteWriter out =
-                new ByteWriter().int64(clusterId).struct(upTo, Bookmark::write).struct(rows, CatalogImage.Rows::write);
+        ByteWriter out = new ByteWriter()
+                .int64(clusterId)
+                .struct(upTo, Bookmark::write)
+                .struct(rows, CatalogImage.Rows::write)
+                .bytes(imageFingerprint);
         return out.int32(checksum(out.toArray())).toArray();
     }
 
@@ -55,7 +63,7 @@ record CatalogAmendments(Bookmark upTo, CatalogImage.Rows rows) {
         try {
             ByteReader in = new ByteReader(bytes);
             return in.int64() == clusterId
-                    ? new CatalogAmendments(in.struct(Bookmark::read), in.struct(CatalogImage.Rows::read))
+                    ? new CatalogAmendments(in.struct(Bookmark::read), in.struct(CatalogImage.Rows::read), in.bytes())
                     : NONE;
         } catch (MalformedException _) {
             return NONE;

@@ -44,6 +44,7 @@ public final class CatalogCache {
 
     private volatile Bookmark reached = Bookmark.NONE;
     private volatile boolean areAmendmentsDue;
+    private volatile byte[] imageFingerprint = new byte[0];
 
     private long savedRevision;
     private long seenRevision;
@@ -95,10 +96,11 @@ public final class CatalogCache {
     }
 
     /** The catalog has just been filled. Nothing says which of its rows differ from the image, so if any do, it is replaced at once. */
-    void onFilled(boolean isImageCurrent, CatalogAmendments earlier) {
+    void onFilled(CatalogImage image, boolean isImageCurrent, CatalogAmendments earlier) {
         amendedTenants.clear();
         areAmendmentsDue = true;
         if (isImageCurrent) {
+            imageFingerprint = image.fingerprint();
             savedRevision = catalog.revision();
         } else {
             earlier.rows().topics().forEach(topic -> amendedTopics.add(topic.number()));
@@ -139,7 +141,10 @@ public final class CatalogCache {
         List<String> tenants = List.copyOf(amendedTenants);
         topics.forEach(amendedTopics::remove);
         tenants.forEach(amendedTenants::remove);
-        if (!host.saveCatalog(CatalogImage.of(catalog).encode())) {
+        CatalogImage image = CatalogImage.of(catalog);
+        if (host.saveCatalog(image.encode())) {
+            imageFingerprint = image.fingerprint();
+        } else {
             amendedTopics.addAll(topics);
             amendedTenants.addAll(tenants);
         }
@@ -158,7 +163,8 @@ public final class CatalogCache {
                 .map(catalog.tenants()::row)
                 .filter(Objects::nonNull)
                 .toList();
-        var amendments = new CatalogAmendments(upTo, new CatalogImage.Rows(topics, tenants, List.of()));
+        var amendments =
+                new CatalogAmendments(upTo, new CatalogImage.Rows(topics, tenants, List.of()), imageFingerprint);
         if (!host.saveAmendments(amendments.encode(cluster.clusterId()))) {
             areAmendmentsDue = true;
         }

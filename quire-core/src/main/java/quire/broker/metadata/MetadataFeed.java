@@ -201,11 +201,12 @@ public final class MetadataFeed {
         }
         isRecalling = true;
         Supplier<RecalledCatalog> recall = recollect(digests);
+        boolean isWhole = hasBeenRegistered || amendments.complete(saved);
         host.maintenance().execute(() -> {
             RecalledCatalog recalled = recall.get();
             host.engine().execute(() -> {
                 isRecalling = false;
-                messenger.send(controller, new Recollection(recalled.rows(), recalled.bookmark()));
+                messenger.send(controller, new Recollection(recalled.rows(), recalled.bookmark(), isWhole));
             });
         });
     }
@@ -236,7 +237,7 @@ public final class MetadataFeed {
         telemetry.metadataBytes += outset.outline().length + outset.rows().bytes();
         Optional<CatalogImage.Rows> current = saved.rowsWith(outset.rows());
         if (current.isPresent() && cluster.advanceTo(outset.outline(), current.get(), topics)) {
-            cache.onFilled(outset.rows().isEmpty(), amendments);
+            cache.onFilled(saved, outset.rows().isEmpty(), amendments);
             advanced();
         }
     }

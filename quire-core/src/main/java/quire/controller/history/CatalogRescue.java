@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
+import quire.model.Bookmark;
 import quire.model.ByteWriter;
 import quire.model.Catalog;
 import quire.model.CatalogImage;
@@ -35,7 +36,8 @@ import quire.protocol.ControlMessage;
  * copy may be older than the controllers' in places, or from another fork.
  *
  * <p>A node that was down or silent then is asked before it is registered, for as long as any journal is still to be verified. No
- * journal is, and so none deletes or serves anything, until its nodes are registered.
+ * journal is, and so none deletes or serves anything, until its nodes are registered. After that, only one whose disk shows the lost
+ * history is asked.
  */
 public final class CatalogRescue {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogRescue.class);
@@ -78,15 +80,19 @@ public final class CatalogRescue {
     /** If not, asks the node what it knows. */
     public boolean mayRegister(NodeHello hello) {
         Member member = hello.member();
-        if (hello.hello().clusterId() == 0
-                || member.equals(answered.get(member.node()))
-                || state.topology().journals().stream().noneMatch(JournalRow::isUnverified)) {
+        if (hello.hello().clusterId() == 0 || member.equals(answered.get(member.node())) || !mayKnowMore(hello)) {
             return true;
         }
         if (!awaited.contains(member.node())) {
             ask(member.node());
         }
         return false;
+    }
+
+    private boolean mayKnowMore(NodeHello hello) {
+        Bookmark onDisk = hello.hello().history().onDisk();
+        return state.topology().journals().stream().anyMatch(JournalRow::isUnverified)
+                || (onDisk.era() < state.lineage().era().number() && !state.includes(onDisk));
     }
 
     private void ask(int node) {
@@ -140,8 +146,9 @@ public final class CatalogRescue {
                 && answer.upTo().version() > Math.max(recalledVersion, era.recalledVersion());
         if (isEraDue || isNews) {
             CatalogImage.Rows rows = answer.rows();
-            recalledVersion =
-                    Math.max(recalledVersion, isOfTheLostHistory ? answer.upTo().version() : 0);
+            if (isOfTheLostHistory && answer.isWhole()) {
+                recalledVersion = Math.max(recalledVersion, answer.upTo().version());
+            }
             rows.topics().forEach(this::takeFrom);
             // The default cap first, since the others are compared with it.
             rows.tenants().stream()
@@ -261,11 +268,13 @@ public final class CatalogRescue {
     /** The same once the era has begun. Returns whether there was anything, since nothing else may be decided until then. */
     public boolean amendLate(PendingCommit pending) {
         asked.clear();
-        if (recalledVersion <= state.lineage().era().recalledVersion()) {
+        boolean isRecorded = recalledVersion <= state.lineage().era().recalledVersion();
+        // This also lets go of the rows that are committed, or a later answer would put them back over newer ones.
+        if (left().isEmpty() && isRecorded) {
             recalledVersion = 0;
             return false;
         }
-        if (fitsOneCommit()) {
+        if (!isRecorded && fitsOneCommit()) {
             pending.add(new Change.Recalled(recalledVersion));
         }
         amend(pending);

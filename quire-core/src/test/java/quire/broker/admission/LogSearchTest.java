@@ -38,7 +38,9 @@ class LogSearchTest {
 
     private LedJournal journalWithOneBatch() {
         return (LedJournal) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {LedJournal.class}, (_, method, _) -> switch (method.getName()) {
+                getClass().getClassLoader(),
+                new Class<?>[] {LedJournal.class},
+                (_, method, _) -> switch (method.getName()) {
                     case "startOffset" -> 0L;
                     case "readForWrite" -> readBatch();
                     default -> null;

@@ -209,6 +209,74 @@ class OldCatalogTest {
         assertThat(requireNonNull(tenants().named("acme")).logins()).containsExactly(SPARE);
     }
 
+    @Test
+    void aNodeThatReturnsLateBringsBackNothingThatWasRevokedSince() {
+        SimulatedPartition orders = cluster.createTopic("orders", 10, Map.of(Topic.RETENTION_MS, "20000"))
+                .getFirst();
+        long number = orders.topic().number();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD, SPARE), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Revoke(OLD.name()));
+        order(new AdminCommand.ConfigureTopic(number, Map.of(Topic.RETENTION_MS, "900000"), List.of()));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().subList(3, 4).forEach(SimulatedNode::restart);
+        cluster.runFor(ofSeconds(10));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        cluster.nodes().subList(0, 3).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(20));
+        order(new TenantCommand.Revoke(SPARE.name()));
+        order(new AdminCommand.ConfigureTopic(number, Map.of(Topic.RETENTION_MS, "-1"), List.of()));
+
+        cluster.healAndSettle();
+
+        assertThat(tenants().login(SPARE.name())).isNull();
+        assertThat(orders.topic().retentionMillis()).isEqualTo(-1);
+    }
+
+    @Test
+    void nodesThatHaveLostTheirCatalogsDoNotSpeakForTheOthers() {
+        cluster.createTopic("kept", 10, Map.of());
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Revoke(OLD.name()));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        for (SimulatedNode node : cluster.nodes().subList(0, 3)) {
+            node.saveCatalog(new byte[0]);
+            node.start();
+        }
+        cluster.runFor(ofSeconds(20));
+
+        cluster.healAndSettle();
+
+        assertThat(tenants().login(OLD.name())).isNull();
+    }
+
+    @Test
+    void aRevocationIsKeptThoughTheBackupHasNoJournalToVerify() {
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Revoke(OLD.name()));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        for (SimulatedNode node : cluster.nodes().subList(0, 3)) {
+            node.wipeDisk();
+            node.saveCatalog(new byte[0]);
+            node.start();
+        }
+        cluster.runFor(ofSeconds(20));
+
+        cluster.healAndSettle();
+
+        assertThat(tenants().login(OLD.name())).isNull();
+    }
+
     /** With all that their nodes have saved of the metadata. */
     private Runnable backUpControllersNodesWhole() {
         Runnable rollBack = cluster.backUpControllers();
