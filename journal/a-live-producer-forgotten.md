@@ -35,6 +35,7 @@ neither yes nor no. That costs a Java producer its delivery timeout; the simulat
 **Found later** (in `EvictedProducerTest` too).
 - A leader with a slow disk still held searching producers up for over 10 s, in about one schedule of 3,000. A search now begins with what is still in memory.
 - A stretch that holds one producer keeps its last batch, which costs up to 1.3 KB for a partition's eight. That producer needs no search, and its retry is recognised though its messages are gone.
+- A partition that then fell idle kept those 2 KB for good. Stretches that are a day old now go when their messages are deleted (`SequencerTest`).
 
 **What is left.** If its stretch has been joined to another *and* all the producer's messages in the partition are deleted before the retry, nothing on any node
 tells that retry from a new batch. No memory of *M* bits can:
@@ -55,3 +56,12 @@ took no writes for over 10 s, or for good. `aBatchThatWasNeverStoredGoesIn…` s
 | Refuse whoever might have been in a deleted stretch | Honest new producers would be stuck, since ids from several nodes interleave. |
 | Compare timestamps | Clients choose them, and some stamp a retry afresh. |
 | Keep evicted rows on the disk | It would work, at the price of a second replicated store that catch-up, repair and moves all know. It wasn't built. |
+
+The proof is about memory, so only the last of these can close it. The smallest form that we see needs no second store, and has not been tried:
+
+1. The entry that evicts producers carries their rows, as batches of a hidden partition of the same journal that keeps them for a day. Catch-up, repair and scrubbing know partitions already.
+2. A stretch notes the range of that partition's offsets which holds its rows. Joined stretches join their ranges, so memory stays bounded.
+3. A search for a producer reads that range instead of the messages, and gets the whole row. That also ends the timeout, since the row has its own run.
+4. A moved partition's stretches go on naming the old journal, which is read like an earlier piece, and can't be retired for that day.
+
+It costs about 150 bytes on disk for each eviction, which its tenant must be charged for. Eviction would need room on a full disk, and a retry over a day late would still be a duplicate.

@@ -18,8 +18,14 @@ one at a frozen leader lost that one in the same way.
 under lost answers and frozen leaders, nothing that a node had confirmed was missing from some 80,000 messages. Before, 277 of 40,000 were.
 
 **Cost.** A row is up to 48 bytes longer, which changes checkpoints and handoffs. The table may take a sixth of the heap, and holds 750,000 rows at most. It is a difference
-from Kafka (`REUSED_SEQUENCES`). The checksum has 32 bits. If the application gives a timestamp to only some messages of a batch, kafkajs's retry is no copy, and is now
-stored twice: replicas have only a batch's header at hand when they note it.
+from Kafka (`REUSED_SEQUENCES`). The checksum has 32 bits.
+
+**Found in review** (`OldRetryTest`, `BatchCopyTest` and `ProduceTest`).
+- A retry whose messages had moved by different times was no copy. kafkajs sends one if the application gives a timestamp to only some messages, and it was stored twice. Any other
+  client's was refused for good. Replicas have only a batch's header at hand when they note it, so the leader now reads the original, and compares keys, values and headers (`Messages`).
+  That costs a short search for each batch of several messages that has a stored one's sequences and another checksum. Compressed ones aren't compared: a tenant could keep the engine inflating.
+- Any client of version 7 with no software name and a leader epoch of 0 was taken for kafkajs, so a retry that it had batched anew was stored twice. One that greets in another version than 2,
+  or leaves the largest timestamp unset, no longer is. No sign proves that a client *is* kafkajs: it greets only one node, and applications choose its client id.
 
 **Why not refuse kafkajs too.** It would offer the same sequence again for ever, since the first batch need never come back under it. One refusal is no better: it takes back the
 request's other partitions, which then need theirs.

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
- * Reads the header of one Kafka record batch (magic 2), which is all that the core needs of it. Big-endian.
+ * Reads the header of one Kafka record batch (magic 2), which is all that the core needs of it but for {@link Messages}. Big-endian.
  *
  * <pre>
  * byte size field

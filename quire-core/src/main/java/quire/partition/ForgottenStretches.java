@@ -30,9 +30,7 @@ final class ForgottenStretches {
                 false,
                 List.of(forgotten.withLatestOnly().toHandOff(producerId, forgotten.timeMillis()))));
         List<ForgottenStretch> old = new ArrayList<>();
-        while (!stretches.isEmpty()
-                && (stretches.getFirst().isOld()
-                        || nowMillis - stretches.getFirst().timeMillis() >= ProducerEviction.LIFETIME_MILLIS)) {
+        while (!stretches.isEmpty() && isOld(stretches.getFirst(), nowMillis)) {
             old.add(stretches.removeFirst());
         }
         if (stretches.size() > MAX_KEPT) {
@@ -47,6 +45,10 @@ final class ForgottenStretches {
         }
         old.stream().reduce(ForgottenStretch::joinedTo).ifPresent(joined -> stretches.addFirst(joined.asOld()));
         return List.copyOf(stretches);
+    }
+
+    static boolean isOld(ForgottenStretch stretch, long nowMillis) {
+        return stretch.isOld() || nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS;
     }
 
     private static int closestPair(List<ForgottenStretch> stretches) {

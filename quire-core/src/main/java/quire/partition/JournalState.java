@@ -134,8 +134,8 @@ public final class JournalState {
         }
         checkIsNext(entry);
         switch (entry.payload()) {
-            case Payload.Trims(var trims) -> trims.forEach(trim -> trim(trim, false));
-            case Payload.TrimSealed(var trims) -> trims.forEach(trim -> trim(trim, true));
+            case Payload.Trims(var trims) -> trims.forEach(trim -> trim(trim, false, entry.timeMillis()));
+            case Payload.TrimSealed(var trims) -> trims.forEach(trim -> trim(trim, true, entry.timeMillis()));
             case Payload.DeletePartitions(var ids) -> {
                 ids.forEach(this::remove);
                 changedPartitions.addAll(ids);
@@ -228,11 +228,11 @@ public final class JournalState {
         }
     }
 
-    private void trim(Payload.Trim trim, boolean ofSealedPiece) {
+    private void trim(Payload.Trim trim, boolean ofSealedPiece, long nowMillis) {
         Partition partition = partitions.get(trim.partitionId());
         if (partition != null && partition.piece().sealed() == ofSealedPiece) {
             retainedBytes -= partition.retainedBytes();
-            partition.trim(trim);
+            partition.trim(trim, nowMillis);
             retainedBytes += partition.retainedBytes();
             changedPartitions.add(trim.partitionId());
         }

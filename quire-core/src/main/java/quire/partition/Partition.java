@@ -185,7 +185,7 @@ public final class Partition {
         nextOffset = Batches.baseOffset(batch) + Batches.recordCount(batch);
     }
 
-    void trim(Payload.Trim trim) {
+    void trim(Payload.Trim trim, long nowMillis) {
         if (trim.startOffset() >= startOffset && trim.startOffset() <= nextOffset) {
             if (trim.startOffset() > startOffset) {
                 piece = piece.withHistoryEmptied();
@@ -195,8 +195,8 @@ public final class Partition {
             worthTrimming = trim.bytesJudged() < bytesEver;
             startOffset = trim.startOffset();
             startEpoch = Math.max(startEpoch, trim.startEpoch());
-            if (!forgottenStretches.isEmpty()
-                    && forgottenStretches.getFirst().isOld()
+            while (!forgottenStretches.isEmpty()
+                    && ForgottenStretches.isOld(forgottenStretches.getFirst(), nowMillis)
                     && forgottenStretches.getFirst().endOffset() <= firstRetainedOffset()) {
                 forgottenStretches = List.copyOf(forgottenStretches.subList(1, forgottenStretches.size()));
             }

@@ -125,6 +125,16 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
         return NOT_SEEN;
     }
 
+    /** The base offset of the latest batch with just this one's sequences, whatever its messages, or {@link #NOT_SEEN}. */
+    long offsetOfSameSequences(byte[] batch) {
+        for (int i = batches.length - BATCH_WORDS; i >= 0; i -= BATCH_WORDS) {
+            if (batches[i] == sequences(batch)) {
+                return batches[i + 1];
+            }
+        }
+        return NOT_SEEN;
+    }
+
     /**
      * If the batch comes before all that are remembered, the highest base offset that an earlier copy of it can have.
      * Otherwise {@link #NOT_SEEN}.

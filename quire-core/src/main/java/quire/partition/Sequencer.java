@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.Entry;
 import quire.model.ForgottenStretch;
+import quire.model.Messages;
 import quire.model.Payload;
 import quire.model.Route;
 
@@ -23,7 +24,8 @@ public final class Sequencer {
     public record Repeat(long baseOffset) implements Verdict {}
 
     /**
-     * Older than the batches that are remembered. Only the log can tell where its original is, at or before an offset.
+     * Older than the batches that are remembered, or perhaps one of them with new times. Only the log can tell where its
+     * original is, at or before an offset.
      *
      * @param isCertain whether it lies in its producer's unbroken run, so that it was stored even if it can't be found
      * @param wasEvicted whether its producer's run may be longer than is known, so that the batch may be stored anyway
@@ -152,6 +154,10 @@ public final class Sequencer {
         long original = history.offsetOfOriginal(batch);
         if (original != ProducerHistory.NOT_SEEN) {
             return new Repeat(original);
+        }
+        long alike = history.offsetOfSameSequences(batch);
+        if (alike != ProducerHistory.NOT_SEEN && Messages.areWorthComparing(batch) && !sender.isNotInLog()) {
+            return new OldRepeat(alike, false, false);
         }
         if (!history.hasPassed(batch)) {
             return null;

@@ -1,9 +1,11 @@
 package quire.partition;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quire.model.Batches;
 import quire.model.Entry;
@@ -162,6 +164,26 @@ class SequencerTest {
         hasGoneBack = true;
 
         assertThat(send(7, 0, 40, 1)).isEqualTo(new Fresh(0));
+    }
+
+    @Test
+    void anIdlePartitionKeepsNothingOfEvictedProducersOnceTheirMessagesAreDeletedADayLater() {
+        send(1, 0, 0, 1);
+        send(2, 0, 0, 1);
+        send(3, 0, 0, 1);
+        commit();
+        applyAt(0, new Payload.ExpireProducers(ProducerEviction.ofSilent(state.producers(), Long.MAX_VALUE)));
+
+        applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 1, 0, 0, 0))));
+        assertThat(requireNonNull(state.partition(ORDERS)).forgottenStretches()).hasSize(3);
+
+        applyAt(ProducerEviction.LIFETIME_MILLIS, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 2, 0, 0, 0))));
+        assertThat(requireNonNull(state.partition(ORDERS)).forgottenStretches()).hasSize(1);
+        assertThat(send(3, 0, 0, 1)).isEqualTo(new Repeat(2));
+    }
+
+    private void applyAt(long millis, Payload payload) {
+        state.apply(new Entry(state.position(), 1, millis, payload));
     }
 
     private Sequencer.Sender sender() {

@@ -3,6 +3,7 @@ package quire.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.OptionalInt;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Batches;
+import quire.model.Messages;
 
 /** The core tells a retry by what a batch's header says of its original. These batches are real ones. */
 class BatchCopyTest {
@@ -35,12 +37,21 @@ class BatchCopyTest {
 
     /** kafkajs does so if the application gave a time to some of the messages only. */
     @Test
-    @ExpectedToFail("The checksum covers each record's distance from the first timestamp")
     void soIsOneThatWasStampedAfreshInPart() {
-        long fingerprint = Batches.fingerprint(batch("none", "paid", NOW - 5000, NOW));
+        assertThat(isToldFromOtherMessages("none")).isTrue();
+    }
 
-        assertThat(Batches.isCopyOf(batch("none", "paid", NOW - 5000, NOW + 300), fingerprint))
-                .isTrue();
+    @Test
+    @ExpectedToFail("The engine inflates nothing")
+    void soIsACompressedOne() {
+        assertThat(isToldFromOtherMessages("gzip")).isTrue();
+    }
+
+    /** A time that is further from the first takes more bytes. */
+    private static boolean isToldFromOtherMessages(String codec) {
+        OptionalInt original = Messages.checksum(batch(codec, "paid", NOW - 5, NOW));
+        return original.equals(Messages.checksum(batch(codec, "paid", NOW - 5, NOW + 30_000)))
+                && !original.equals(Messages.checksum(batch(codec, "owed", NOW - 5, NOW)));
     }
 
     private static byte[] batch(String codec, String value, long firstTime, long secondTime) {

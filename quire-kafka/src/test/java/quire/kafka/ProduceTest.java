@@ -32,6 +32,7 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
@@ -311,6 +312,30 @@ class ProduceTest {
         client.send(toBothPartitions(ofKafkajs(2)), 7);
 
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    /** Its retry in other batches than before would be stored twice. */
+    @Test
+    void norIsOneThatGreetsInAnotherVersion() {
+        for (int greeting = 0; greeting <= 3; greeting++) {
+            client.send(new ApiVersionsRequestData(), greeting);
+            client.receive(ApiVersionsResponseData.class);
+            client.send(produce(ORDERS, 0, ofKafkajs(greeting)), 7);
+            Requests.outcome(client);
+
+            assertThat(node.broker.lastReusedSequences).isEqualTo(greeting == 2);
+        }
+    }
+
+    @Test
+    void norIsOneThatLeavesTheLargestTimestampUnset() {
+        MemoryRecords records = ofKafkajs(0);
+        records.batches().forEach(batch -> batch.setMaxTimestamp(TimestampType.CREATE_TIME, -1));
+
+        client.send(produce(ORDERS, 0, records), 7);
+
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NONE);
+        assertThat(node.broker.lastReusedSequences).isFalse();
     }
 
     private static MemoryRecords ofKafkajs(int sequence) {

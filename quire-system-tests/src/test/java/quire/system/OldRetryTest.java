@@ -2,6 +2,7 @@ package quire.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,37 @@ class OldRetryTest {
             assertThat(offsetOf(connection, SLOW_PRODUCER, 20, 1))
                     .as("nothing was appended twice")
                     .isEqualTo(20 * 51);
+
+            aRetryWithNewTimesIsConfirmedAndOtherMessagesAreNot(connection, 20 * 51 + 1);
         }
+    }
+
+    private static void aRetryWithNewTimesIsConfirmedAndOtherMessagesAreNot(RawConnection connection, long offset) {
+        assertThat(send(connection, stamped(21, "paid", 1), 9).baseOffset()).isEqualTo(offset);
+        assertThat(send(connection, stamped(21, "paid", 900), 9).baseOffset()).isEqualTo(offset);
+        assertThat(send(connection, stamped(21, "owed", 1), 9).errorCode())
+                .isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+
+        assertThat(sendAsKafkajs(connection, stamped(21, "paid", 900))).isEqualTo(offset);
+        assertThat(sendAsKafkajs(connection, stamped(21, "owed", 1))).isEqualTo(offset + 2);
+        assertThat(sendAsKafkajs(connection, stamped(21, "owed", 900))).isEqualTo(offset + 2);
+        assertThat(sendAsKafkajs(connection, stamped(23, "next", 1))).isEqualTo(offset + 4);
+    }
+
+    private static MemoryRecords stamped(int sequence, String value, long secondTime) {
+        byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+        return MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                SLOW_PRODUCER,
+                (short) 0,
+                sequence,
+                new SimpleRecord(0, bytes),
+                new SimpleRecord(secondTime, bytes));
+    }
+
+    private static long sendAsKafkajs(RawConnection connection, MemoryRecords batch) {
+        batch.batches().forEach(each -> each.setPartitionLeaderEpoch(0));
+        return send(connection, batch, 7).baseOffset();
     }
 
     private static long offsetOf(RawConnection connection, long producer, int sequence, int count) {
@@ -58,12 +89,16 @@ class OldRetryTest {
         return answer.baseOffset();
     }
 
-    /** Sends until the answer is final, as a producer would. */
     private static PartitionProduceResponse send(RawConnection connection, long producer, int sequence, int count) {
         SimpleRecord[] messages = Stream.generate(() -> new SimpleRecord(new byte[1000]))
                 .limit(count)
                 .toArray(SimpleRecord[]::new);
         var batch = MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) 0, sequence, messages);
+        return send(connection, batch, 9);
+    }
+
+    /** Sends until the answer is final, as a producer would. */
+    private static PartitionProduceResponse send(RawConnection connection, MemoryRecords batch, int version) {
         var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(1500);
         request.topicData()
                 .add(new TopicProduceData()
@@ -71,7 +106,8 @@ class OldRetryTest {
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
         List<PartitionProduceResponse> answers = new ArrayList<>();
         Await.until("the batch is answered", Duration.ofSeconds(30), () -> {
-            var response = connection.ask(request, 9, new ProduceResponseData()).orElseThrow();
+            var response =
+                    connection.ask(request, version, new ProduceResponseData()).orElseThrow();
             answers.add(
                     response.responses().iterator().next().partitionResponses().getFirst());
             return !(Errors.forCode(answers.getLast().errorCode()).exception() instanceof RetriableException);

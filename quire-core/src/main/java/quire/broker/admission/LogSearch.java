@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,6 +14,7 @@ import quire.broker.LedJournal;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.model.ForgottenStretch;
+import quire.model.Messages;
 import quire.model.Route;
 import quire.model.Topic;
 import quire.storage.BatchInfo;
@@ -41,6 +43,7 @@ final class LogSearch {
     private final ArrayDeque<Range> unread = new ArrayDeque<>();
 
     private byte @Nullable [] found;
+    private OptionalInt foundMessages = OptionalInt.empty();
     private long bytesRead;
     /** Let go of once it is done, since a search is kept for minutes. */
     private @Nullable CompletableFuture<List<CommittedBatch>> reading;
@@ -108,6 +111,16 @@ final class LogSearch {
     /** Once it is finished: the batch's header, or null if no such batch is retained. */
     byte @Nullable [] found() {
         return found;
+    }
+
+    /** The header of what it has found, if that is this batch's original. */
+    byte @Nullable [] originalOf(byte[] batch) {
+        boolean isCopy = found != null
+                && Batches.baseSequence(batch) == Batches.baseSequence(found)
+                && Batches.recordCount(batch) == Batches.recordCount(found)
+                && (Batches.isCopyOf(batch, Batches.fingerprint(found))
+                        || (foundMessages.isPresent() && foundMessages.equals(Messages.checksum(batch))));
+        return isCopy ? found : null;
     }
 
     long bytesRead() {
@@ -206,6 +219,7 @@ final class LogSearch {
                 unread.pop().end()));
         if (isWanted.test(batch)) {
             found = Arrays.copyOf(batch, Batches.HEADER_BYTES);
+            foundMessages = Messages.checksum(batch);
         }
     }
 }

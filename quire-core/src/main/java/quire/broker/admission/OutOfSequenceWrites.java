@@ -74,7 +74,7 @@ final class OutOfSequenceWrites {
     }
 
     private void confirmOrJudgeAgain(ProducedBatch write, LogSearch search, Consumer<ProducedBatch> judgeAgain) {
-        if (search.found() instanceof byte[] original && isCopy(write.batch(), original)) {
+        if (search.originalOf(write.batch()) instanceof byte[] original) {
             confirm(write, original);
         } else if (search.isFinished()) {
             judgeAgain.accept(write);
@@ -92,28 +92,22 @@ final class OutOfSequenceWrites {
         return !searches.isEmpty()
                 && searches.get(write.topic().tenant(), Key.ofOriginal(write)) instanceof LogSearch search
                 && search.isFinished()
-                && !(search.found() instanceof byte[] original && isCopy(write.batch(), original));
+                && search.originalOf(write.batch()) == null;
     }
 
     private void answerAfterLeg(ProducedBatch write, LogSearch search, Sequencer.OldRepeat repeat) {
-        byte[] original = search.found();
+        boolean isMissing = search.found() == null;
         // Neither "stored" nor "out of order" would be known to be true.
-        boolean isUnknowable = original == null && repeat.wasEvicted() && led.startOffset(write.pieceId()) > 0;
-        if (original != null && isCopy(write.batch(), original)) {
+        boolean isUnknowable = isMissing && repeat.wasEvicted() && led.startOffset(write.pieceId()) > 0;
+        if (search.originalOf(write.batch()) instanceof byte[] original) {
             confirm(write, original);
-        } else if (original == null && repeat.isCertain()) {
+        } else if (isMissing && repeat.isCertain()) {
             write.done().accept(new AppendResult(Outcome.ALREADY_STORED, -1, -1));
         } else if (search.isFinished() && !isUnknowable) {
             refuse(write);
         } else {
             write.refuse(Outcome.TIMED_OUT, telemetry);
         }
-    }
-
-    private static boolean isCopy(byte[] batch, byte[] original) {
-        return Batches.baseSequence(batch) == Batches.baseSequence(original)
-                && Batches.recordCount(batch) == Batches.recordCount(original)
-                && Batches.isCopyOf(batch, Batches.fingerprint(original));
     }
 
     /** What a finished {@link #recall} has found of the write's producer. */

@@ -7,6 +7,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.slf4j.Logger;
@@ -68,6 +69,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     final ConnectionAllowance allowance;
     /** See {@code RequestContext.clientSoftware}. */
     volatile String software = "";
+    /** The version of its last ApiVersions request, if it has sent one. */
+    volatile OptionalInt greeting = OptionalInt.empty();
 
     private final SocketChannel channel;
 

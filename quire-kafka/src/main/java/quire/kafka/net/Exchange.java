@@ -3,6 +3,7 @@ package quire.kafka.net;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -112,12 +113,17 @@ public final class Exchange {
                 connection.software);
     }
 
-    public boolean hasNamedItsSoftware() {
-        return !connection.software.isEmpty();
+    /** Whether its client has asked for the versions on this connection, in another version than this. */
+    public boolean hasGreetedOtherThanIn(int version) {
+        return connection.greeting.orElse(version) != version;
     }
 
     public boolean isFromLibrdkafka() {
         return RequestContext.isLibrdkafka(connection.software);
+    }
+
+    void noteGreeting() {
+        connection.greeting = OptionalInt.of(version());
     }
 
     void noteSoftware(String name) {

@@ -78,6 +78,7 @@ public final class Routes {
     }
 
     private void listVersions(Exchange exchange, ByteBuffer body) {
+        exchange.noteGreeting();
         // Only the first field, a name whose length takes one byte, so that nothing of a stranger's is parsed.
         int length = exchange.version() >= FIRST_VERSION_WITH_SOFTWARE && body.hasRemaining() ? body.get() - 1 : 0;
         if (length > 0 && length <= body.remaining()) {

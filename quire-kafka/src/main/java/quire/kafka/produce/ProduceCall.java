@@ -38,6 +38,7 @@ final class ProduceCall {
     private static final int SENT_ON_LOOP_BYTES = 2 << 20;
 
     private static final int KAFKAJS_VERSION = 7;
+    private static final int KAFKAJS_GREETING = 2;
 
     private final Exchange exchange;
     private final Directory directory;
@@ -77,6 +78,7 @@ final class ProduceCall {
                 } else {
                     write.copyBatch(data.records(), exchange.version());
                     sentBytes += write.batch == null ? 0 : write.batch.length;
+                    write.isOfKafkajs = write.batch instanceof byte[] batch && isOfKafkajs(batch);
                 }
             }
         }
@@ -197,7 +199,6 @@ final class ProduceCall {
             }
             write.batch = null;
             write.topic = topic;
-            write.isOfKafkajs = isOfKafkajs(batch);
             unfinished.incrementAndGet();
             directory
                     .broker()
@@ -212,13 +213,15 @@ final class ProduceCall {
     }
 
     /**
-     * It doesn't name itself, so it is told by its version, and from the Java clients of that version by its batch's leader epoch,
-     * where they put -1.
+     * It doesn't name itself, so it is told by its versions, and by its batch as it was sent: Java puts -1 as the leader
+     * epoch, and some others as the largest timestamp. It greets only one node, and its client id is the application's.
      */
     private boolean isOfKafkajs(byte[] batch) {
         return exchange.version() == KAFKAJS_VERSION
-                && !exchange.hasNamedItsSoftware()
-                && Batches.leaderEpoch(batch) == 0;
+                && !exchange.hasGreetedOtherThanIn(KAFKAJS_GREETING)
+                && batch.length >= Batches.HEADER_BYTES
+                && Batches.leaderEpoch(batch) == 0
+                && (Batches.maxTimestamp(batch) >= 0 || Batches.baseTimestamp(batch) < 0);
     }
 
     /**

@@ -354,6 +354,24 @@ class EvictedProducerTest {
         assertThat(orders.produceUnableToGoBack(batch(0)).awaitAcknowledged()).isZero();
     }
 
+    @Test
+    @ExpectedToFail("The search ends 16 MiB after the first message that is as young")
+    void aLateRetryIsFoundThoughManyYoungerMessagesLieBeforeItsOriginal() {
+        int mebibytes = 18;
+        SimulatedNode follower = orders.replicas().stream()
+                .filter(node -> node != orders.leader())
+                .findFirst()
+                .orElseThrow();
+        assertThat(orders.produceVia(follower, batch(0)).awaitOutcome()).isEqualTo(Outcome.NOT_LEADER);
+        for (int i = 0; i < mebibytes; i++) {
+            orders.produce(Content.plain("x".repeat(1 << 20))).awaitAcknowledged();
+        }
+        write(0, 1);
+        cluster.runFor(ofHours(25).plusSeconds(5));
+
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isEqualTo(mebibytes);
+    }
+
     private void write(int fromSequence, int toSequence) {
         IntStream.range(fromSequence, toSequence)
                 .forEach(sequence -> orders.produce(batch(sequence)).awaitAcknowledged());
