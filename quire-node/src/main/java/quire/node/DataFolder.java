@@ -22,6 +22,7 @@ final class DataFolder {
             BookmarkFile.NAME,
             BookmarkFile.NAME + ".next",
             Founders.FILE_NAME,
+            UsageNotes.NAME,
             "writing.tmp");
 
     private DataFolder() {}

@@ -69,12 +69,7 @@ final class UsageFiles {
 
     private static Optional<Saved> read(Path file) throws IOException {
         try {
-            var in = new ByteReader(Files.readAllBytes(file));
-            byte[] body = in.bytes();
-            if (body.length == 0 || in.int32() != checksum(body)) {
-                throw new MalformedException("it fails its checksum");
-            }
-            return Optional.of(decode(new ByteReader(body)));
+            return Optional.of(unseal(new ByteReader(Files.readAllBytes(file))));
         } catch (NoSuchFileException _) {
             return Optional.empty();
         } catch (MalformedException e) {
@@ -83,9 +78,21 @@ final class UsageFiles {
         }
     }
 
-    void write(Saved saved) throws IOException {
+    static Saved unseal(ByteReader in) {
+        byte[] body = in.bytes();
+        if (body.length == 0 || in.int32() != checksum(body)) {
+            throw new MalformedException("it fails its checksum");
+        }
+        return decode(new ByteReader(body));
+    }
+
+    static byte[] seal(Saved saved) {
         byte[] body = encode(saved);
-        byte[] bytes = new ByteWriter().bytes(body).int32(checksum(body)).toArray();
+        return new ByteWriter().bytes(body).int32(checksum(body)).toArray();
+    }
+
+    void write(Saved saved) throws IOException {
+        byte[] bytes = seal(saved);
         for (int left = files.size(); left > 0; left--) {
             overwrite(files.get(1 - wholeFile), bytes);
             wholeFile = 1 - wholeFile;

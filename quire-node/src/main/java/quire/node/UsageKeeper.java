@@ -7,8 +7,10 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,13 +22,16 @@ import quire.node.UsageFiles.Saved;
 final class UsageKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(UsageKeeper.class);
     private static final int SAVE_SECONDS = 5;
+    private static final int NOTE_MILLIS = 20;
     private static final int PATIENCE_SECONDS = 3;
 
     private final UsageFiles files;
+    private final UsageNotes notes;
+    private final AtomicBoolean isNoteDue = new AtomicBoolean();
     private final Accounts accounts;
     private final LongSupplier clusterId;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
-            1, Thread.ofPlatform().name("usage").daemon().factory());
+            1, Thread.ofPlatform().name("usage").daemon().factory(), new DiscardPolicy());
 
     /** 0 until the files have been read. */
     private volatile long sinceMillis;
@@ -34,12 +39,16 @@ final class UsageKeeper {
     private long generation;
     private List<Totals> saved = List.of();
     private boolean isFailing;
+    private boolean hasWritten;
 
     UsageKeeper(Path data, Accounts accounts, LongSupplier clusterId) {
         this.files = new UsageFiles(data);
+        this.notes = new UsageNotes(data);
         this.accounts = accounts;
         this.clusterId = clusterId;
         restore();
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+        accounts.listen(this::noteSoon);
     }
 
     /** Tried again before each save, since totals that can't be read just now must not be overwritten. */
@@ -60,7 +69,7 @@ final class UsageKeeper {
         Optional<Saved> ours = found.filter(each -> each.clusterId() == clusterId.getAsLong());
         generation = found.map(Saved::generation).orElse(0L);
         saved = ours.map(Saved::totals).orElse(List.of());
-        accounts.restore(saved);
+        accounts.restore(ours.map(notes::after).orElse(List.of()));
         sinceMillis = ours.map(Saved::sinceMillis).orElseGet(System::currentTimeMillis);
         return true;
     }
@@ -93,6 +102,26 @@ final class UsageKeeper {
         thread.shutdown();
     }
 
+    private void noteSoon() {
+        if (!isNoteDue.getAndSet(true)) {
+            var _ = thread.schedule(this::note, NOTE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void note() {
+        isNoteDue.set(false);
+        List<Totals> changes = accounts.takeChanges();
+        if (isFailing || changes.isEmpty()) {
+            return;
+        }
+        if (hasWritten) {
+            notes.add(new Saved(generation, clusterId.getAsLong(), sinceMillis, changes));
+        } else {
+            // Notes need a save to follow, and the last run's may end in a torn one.
+            saveChanges();
+        }
+    }
+
     private boolean saveChanges() {
         if (sinceMillis == 0 && !restore()) {
             return false;
@@ -104,6 +133,8 @@ final class UsageKeeper {
         try {
             files.write(new Saved(++generation, clusterId.getAsLong(), sinceMillis, totals));
             saved = totals;
+            notes.clear();
+            hasWritten = true;
             isFailing = false;
         } catch (IOException e) {
             if (!isFailing) {

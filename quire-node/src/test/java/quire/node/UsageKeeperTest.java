@@ -6,12 +6,15 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quire.broker.Broker;
 import quire.kafka.quota.Accounts;
+import quire.kafka.quota.ConnectionAllowance;
 import quire.kafka.quota.Totals;
 import quire.model.ClusterState;
 import quire.node.UsageFiles.Saved;
@@ -45,5 +48,61 @@ class UsageKeeperTest {
 
         assertThat(new UsageFiles(data).read())
                 .contains(new Saved(2, 7, 100, List.of(new Totals("shop", 0, 11, 22, 33))));
+    }
+
+    /** The timer isn't started, so only the first count is ever saved. */
+    @Test
+    @Timeout(30)
+    void whatIsCountedBetweenSavesOutlastsTheProcess(@TempDir Path data) throws IOException, InterruptedException {
+        var accounts = emptyAccounts();
+        var keeper = new UsageKeeper(data, accounts, () -> 7);
+        var connection = new ConnectionAllowance(accounts);
+        connection.tryConnect("shop");
+
+        for (int requests = 1; requests <= 3; requests++) {
+            connection.chargeRequest(ApiKeys.METADATA, 0, 0);
+            while (!foundAtAStart(data).equals(List.of(new Totals("shop", 0, 0, 0, requests)))) {
+                Thread.sleep(5);
+            }
+        }
+
+        assertThat(new UsageFiles(data).read().orElseThrow().generation()).isEqualTo(1);
+        keeper.close();
+    }
+
+    @Test
+    void notesThatAreOlderThanTheSaveOrTornOrOfOtherTotalsAreIgnored(@TempDir Path data) throws IOException {
+        new UsageFiles(data).write(new Saved(5, 7, 100, List.of(requests("shop", 10), requests("bank", 10))));
+        var notes = new UsageNotes(data);
+        notes.add(new Saved(4, 7, 100, List.of(requests("shop", 9))));
+        notes.add(new Saved(5, 7, 100, List.of(requests("bank", 11), requests("new", 1))));
+        notes.add(new Saved(9, 7, 50, List.of(requests("shop", 999))));
+        Path file = data.resolve(UsageNotes.NAME);
+        long whole = Files.size(file);
+        notes.add(new Saved(5, 7, 100, List.of(requests("bank", 12))));
+        byte[] bytes = Files.readAllBytes(file);
+
+        for (int end = (int) whole; end < bytes.length; end++) {
+            Files.write(file, Arrays.copyOf(bytes, end));
+            assertThat(foundAtAStart(data))
+                    .containsExactlyInAnyOrder(requests("shop", 10), requests("bank", 11), requests("new", 1));
+        }
+    }
+
+    private static Totals requests(String tenant, long count) {
+        return new Totals(tenant, 0, 0, 0, count);
+    }
+
+    private static List<Totals> foundAtAStart(Path data) {
+        var accounts = emptyAccounts();
+        var _ = new UsageKeeper(data, accounts, () -> 7);
+        return accounts.totals();
+    }
+
+    private static Accounts emptyAccounts() {
+        var cluster = new ClusterState();
+        var broker = (Broker) Proxy.newProxyInstance(
+                Broker.class.getClassLoader(), new Class<?>[] {Broker.class}, (_, _, _) -> cluster);
+        return new Accounts(broker, Runnable::run);
     }
 }

@@ -2,6 +2,7 @@ package quire.kafka.quota;
 
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import quire.model.Quota;
 import quire.model.Tenants;
 import quire.security.AuditShare;
@@ -23,6 +24,7 @@ final class Account {
     private final String tenant;
     private final long tenantId;
     private final Tenants tenants;
+    private final Consumer<Account> onChange;
 
     private final long[] limits = new long[QUOTAS.length];
     private final long[] totals = new long[RATES];
@@ -33,18 +35,21 @@ final class Account {
     private final TokenBucket[] buckets = new TokenBucket[RATES];
     private long limitsVersion = -1;
     private int connections;
+    private boolean isChanged;
 
     /** Writes wait only for the debt as it was at their own last read, so that consumers can't keep them waiting. */
     private long writesHeldUntilNanos = System.nanoTime();
 
-    Account(String tenant, Tenants tenants) {
-        this(new Totals(tenant, tenants.idOf(tenant).value(), 0, 0, 0), tenants);
+    Account(String tenant, Tenants tenants, Consumer<Account> onChange) {
+        this(new Totals(tenant, tenants.idOf(tenant).value(), 0, 0, 0), tenants, onChange);
     }
 
-    Account(Totals earlier, Tenants tenants) {
+    /** @param onChange hears of the first count after each {@link #takeChange} */
+    Account(Totals earlier, Tenants tenants, Consumer<Account> onChange) {
         this.tenant = earlier.tenant();
         this.tenantId = earlier.tenantId();
         this.tenants = tenants;
+        this.onChange = onChange;
         restore(earlier);
 
         long now = System.nanoTime();
@@ -88,6 +93,15 @@ final class Account {
     /** For the bill alone. */
     synchronized void count(Quota rate, long amount) {
         totals[rate.ordinal()] += amount;
+        if (!isChanged) {
+            isChanged = true;
+            onChange.accept(this);
+        }
+    }
+
+    synchronized Totals takeChange() {
+        isChanged = false;
+        return totals();
     }
 
     /** Against the quota alone. */

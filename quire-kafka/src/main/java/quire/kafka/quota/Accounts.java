@@ -1,10 +1,13 @@
 package quire.kafka.quota;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +31,11 @@ public final class Accounts {
     private final Map<String, Account> byTenant = new ConcurrentHashMap<>();
     private final AtomicInteger pruningSize = new AtomicInteger(FIRST_PRUNING_SIZE);
 
+    /** Has each account once at most. */
+    private final Queue<Account> changed = new ConcurrentLinkedQueue<>();
+
+    private volatile Runnable listener = () -> {};
+
     /** @param background for work that would hold up an event loop */
     public Accounts(Broker broker, Executor background) {
         this.broker = broker;
@@ -38,11 +46,36 @@ public final class Accounts {
     /** Goes on from an earlier run's totals. They are added to whatever has been counted already. */
     public void restore(List<Totals> saved) {
         for (Totals totals : saved) {
-            if (byTenant.putIfAbsent(totals.tenant(), new Account(totals, tenants)) instanceof Account open
+            if (byTenant.putIfAbsent(totals.tenant(), new Account(totals, tenants, this::onChange))
+                            instanceof Account open
                     && tenants.idOf(totals.tenant()).owns(totals.tenantId())) {
                 open.restore(totals);
             }
         }
+    }
+
+    /** The listener is called on an event loop, whenever there is more for {@link #takeChanges}. */
+    public void listen(Runnable onChange) {
+        listener = onChange;
+    }
+
+    private void onChange(Account account) {
+        changed.add(account);
+        listener.run();
+    }
+
+    /** The totals that have grown since the last call. One thread at a time may call it. */
+    public List<Totals> takeChanges() {
+        List<Totals> taken = new ArrayList<>();
+        // A busy account comes straight back.
+        for (int left = changed.size(); left > 0; left--) {
+            Account account = changed.remove();
+            Totals totals = account.takeChange();
+            if (account.equals(byTenant.get(totals.tenant()))) {
+                taken.add(totals);
+            }
+        }
+        return taken;
     }
 
     public List<Totals> totals() {
@@ -110,7 +143,7 @@ public final class Accounts {
                 pruningSize.set(Math.max(FIRST_PRUNING_SIZE, 2 * byTenant.size()));
             });
         }
-        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants));
+        return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, this::onChange));
     }
 
     public boolean isGone(String tenant) {
