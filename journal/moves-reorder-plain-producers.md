@@ -22,7 +22,12 @@ Each producer sent a message to each partition every 2 ms, or kafkajs every 5, o
 
 No message failed or was stored twice in any run. A first version forgot its refusals when the partition moved again within the node, and had one step back in 1,800 moves, probably for that reason.
 
-**Cost.** One more refusal, and so 100 ms, for each such connection at each move, and seldom two. A producer with `retries=0` sees them as failures, as it does the old leader's.
+**Cost.** One more refusal, and so 100 ms, for each such connection at each move, or two if it is there before the move is done. Each makes the client ask for metadata.
+
+**What a review found.** The refusal was `NOT_ENOUGH_REPLICAS`, which uses up one of librdkafka's retries, while the old leader's doesn't. With `retries=0`, 5,000 to 9,000 messages
+of 41,000 failed in twelve moves, where none had before. It is now `LEADER_NOT_AVAILABLE`, and none fails. And the gate could open while the old leader still held a batch, if the move
+took over 100 ms. Now only a refusal after the move counts. On nodes that had just started, and were starved of processor time, default librdkafka still stepped back
+15 times in 240 moves, against 5 in 276 with the first refusal and 24 in 60 without a gate. Once they were warm, it didn't in 300.
 
 **Still open.** kafkajs with overlapping sends, Java with idempotence turned off, and librdkafka if the old leader's answer takes longer than its pause. Only
 a partition that never changes leader would be safe. Take two histories: in one, a producer sent "first" to the old leader, where it hasn't arrived yet, and
@@ -32,5 +37,5 @@ some time, however often it is refused first. So it is in the first too, unless 
 The old leader could forward writes instead of refusing them. But these clients leave it only on a refusal, or after five minutes. So a hot partition would
 load two nodes for that long, either one's failure would bring duplicates, and the same race would come at the end. That was not built.
 
-**Tests.** `MovingPartitionTest.librdkafkaDoesNotOvertake…` and `RetryGateTest`. `RetryAfterMoveTest.aProducerWithoutIdempotenceKeepsItsOrder` plays a
+**Tests.** `MovingPartitionTest.librdkafkaDoesNotOvertake…`, the two after it, and `RetryGateTest`. `RetryAfterMoveTest.aProducerWithoutIdempotenceKeepsItsOrder` plays a
 client like kafkajs, and is expected to fail. Idempotence, or one request in flight, avoids it.

@@ -307,6 +307,37 @@ class MovingPartitionTest {
                 .containsExactly("first", "second");
     }
 
+    /** The old leader holds "first" until the move is done, which takes longer than the client's pause. */
+    @Test
+    void norDoesItIfTheMoveIsSlow() {
+        nameProducer("librdkafka");
+        node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));
+        var move = node.broker.beginMove(topic, 0, 1);
+        long untilNanos = System.nanoTime() + 200_000_000;
+        await("several pauses have passed", () -> {
+            assertThat(tryToWrite(2, "second")).isFalse();
+            return System.nanoTime() > untilNanos;
+        });
+
+        node.broker.finishMove(move);
+        assertThat(tryToWrite(2, "second")).isFalse();
+        await("it is stored", () -> tryToWrite(1, "first", "second"));
+
+        assertThat(values(consumer.call(fetch(topic, 0), FetchResponseData.class)))
+                .containsExactly("first", "second");
+    }
+
+    /** Even with {@code retries=0} it tries again after an error that sends it for metadata, but after no other. */
+    @Test
+    void itsRefusalCostsItNoRetry() {
+        nameProducer("librdkafka");
+        arriveFromElsewhere();
+
+        Requests.send(producer, ORDERS, 0, batch("first"));
+
+        assertThat(Requests.outcome(producer)).isEqualTo(Errors.LEADER_NOT_AVAILABLE);
+    }
+
     @Test
     void anotherClientIsNotRefusedByTheNewLeader() {
         nameProducer("apache-kafka-java");
@@ -340,7 +371,7 @@ class MovingPartitionTest {
                 .toArray(SimpleRecord[]::new);
         Requests.send(producer, ORDERS, 0, MemoryRecords.withRecords(Compression.NONE, records));
         Errors outcome = Requests.outcome(producer);
-        assertThat(outcome).isIn(Errors.NONE, Errors.NOT_ENOUGH_REPLICAS);
+        assertThat(outcome).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
         return outcome == Errors.NONE;
     }
 }

@@ -171,6 +171,10 @@ public final class Directory {
                 && (!journal.serves(route) || arrivals.hasJustMoved(route.partitionId()));
     }
 
+    public boolean serves(Route route) {
+        return broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route);
+    }
+
     private boolean isElectedTo(int journal) {
         return topology().journal(journal).leader() == broker.nodeId() && !broker.hasStoodDown(journal);
     }

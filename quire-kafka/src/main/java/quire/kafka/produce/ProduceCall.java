@@ -191,7 +191,8 @@ final class ProduceCall {
         } else if (!directory.caller().isUnrestricted() && isProducerIdInvented(batch)) {
             write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
         } else if (mayHaveOvertaken(topic, write.partition.index(), batch)) {
-            write.refuse(Errors.NOT_ENOUGH_REPLICAS, null);
+            // Like the old leader's refusal, and unlike most, this one doesn't use up any of librdkafka's retries.
+            write.refuse(Errors.LEADER_NOT_AVAILABLE, null);
         } else {
             exchange.allowance().chargeWrite(topic, batch.length);
             if (wantsReply && Batches.producerId(batch) >= 0) {
@@ -237,7 +238,10 @@ final class ProduceCall {
             return false;
         }
         Route route = directory.catalog().routeOf(topic, index);
-        return !gate.admits(route, directory.hasJustArrived(route), Batches.baseTimestamp(batch));
+        boolean hasJustArrived = directory.hasJustArrived(route);
+        return hasJustArrived && !directory.serves(route)
+                ? !gate.admitsEarly(route)
+                : !gate.admits(route, hasJustArrived, Batches.baseTimestamp(batch));
     }
 
     /** On any thread. */

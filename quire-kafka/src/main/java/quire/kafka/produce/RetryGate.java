@@ -32,6 +32,8 @@ final class RetryGate {
 
         long timestampNanos;
         boolean isOver;
+        /** The move wasn't done yet, so the old leader may still have been holding a batch. */
+        boolean isEarly;
 
         Refusals(int piece, long timestamp, long nanos) {
             this.piece = piece;
@@ -49,6 +51,16 @@ final class RetryGate {
         this.nanos = nanos;
     }
 
+    /** For a partition whose move isn't done. However long that takes, the retry that counts is one of a later refusal. */
+    boolean admitsEarly(Route route) {
+        byPartition.remove(route.partitionId());
+        if (admits(route, true, 0)) {
+            return true;
+        }
+        byPartition.lastEntry().getValue().isEarly = true;
+        return false;
+    }
+
     /** @param timestamp of the batch's first message */
     boolean admits(Route route, boolean hasJustArrived, long timestamp) {
         if (byPartition.isEmpty() && !hasJustArrived) {
@@ -58,13 +70,13 @@ final class RetryGate {
         while (!byPartition.isEmpty() && now - byPartition.firstEntry().getValue().firstNanos > KEPT_NANOS) {
             byPartition.pollFirstEntry();
         }
+        Refusals refusals = byPartition.get(route.partitionId());
         // If it moves on between two journals here, the batches that were refused are still owed.
-        if (byPartition.get(route.partitionId()) instanceof Refusals refusals
-                && (refusals.piece == route.piece() || !hasJustArrived)) {
+        if (refusals != null && !refusals.isEarly && (refusals.piece == route.piece() || !hasJustArrived)) {
             refusals.isOver = refusals.isOver || isRetry(refusals, timestamp, now);
             return refusals.isOver;
         }
-        if (!hasJustArrived || byPartition.size() == MAX_KEPT) {
+        if (refusals == null && (!hasJustArrived || byPartition.size() == MAX_KEPT)) {
             return true;
         }
         byPartition.putLast(route.partitionId(), new Refusals(route.piece(), timestamp, now));
