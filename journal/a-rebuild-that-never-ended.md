@@ -17,5 +17,6 @@ transfer's goal: a position, its epoch and that epoch's id. A restart, or an ele
 present state has that same entry in its history, and is abandoned otherwise, or as soon as the replica commits anything, or if recovery met any loss. Progress isn't
 stored: `KeptCopies` looks in the index for what is there. That costs a new kind of log record and a list at the end of checkpoints, which an earlier
 build can't use. A full disk keeps such copies until it has been left out for 10 s, where a restart used to free them. A real node that was killed after 203 MB of about 300 copied 100 more.
+A review found that a crash revived the copies of a replica that had just been shelved, which then kept their space. Replay now abandons them too.
 
 **Tests.** `RebuildProgressTest`, `InterruptedCatchUpTest`, `InterruptedTransferTest`.

@@ -80,6 +80,7 @@ final class ReplicaReplay {
         }
         waiting.clear();
         if (isShelved) {
+            loaded.contents().abandonIfSuspended();
             loaded.contents().shelve();
         }
     }

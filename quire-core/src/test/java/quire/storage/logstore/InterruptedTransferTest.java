@@ -1,5 +1,7 @@
 package quire.storage.logstore;
 
+import quire.storage.StoreConfig;
+import quire.storage.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -105,5 +107,20 @@ class InterruptedTransferTest {
             workload.settle();
             finish(journal.beyond(goal, 10));
         }
+    }
+
+    @Test
+    void aRestartDoesNotReviveThoseOfAShelvedReplica() throws IOException {
+        copyAndRestart(goal, true);
+        int number = workload.store().shelve(journal.id());
+        workload.running().drainForeground();
+        workload.running().tick();
+        workload.running().drainForeground();
+
+        var restarted = new RunningStore(workload.disk().copy(), StoreConfig.tiny(1), new SplittableRandom(1));
+
+        assertThat(restarted.store.shelved()).containsExactly(number);
+        Replica shelved = restarted.store.replica(number);
+        assertThat(shelved.retainedBytes()).isEqualTo(shelved.state().retainedBytes());
     }
 }

@@ -39,6 +39,10 @@ final class ModelledJournal {
         this.random = random;
     }
 
+    int id() {
+        return id;
+    }
+
     Replica replica() {
         return store.replica(id);
     }
