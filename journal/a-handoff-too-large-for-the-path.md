@@ -21,5 +21,9 @@ And a read kept to the one replica that had the seal when it began, for 10 s, th
 
 The first test also fills disks at each step: one, or all of either journal's. That found nothing, and nor did restarts and power cuts on those full disks.
 A handoff of 3,000 producers, which is more than the simulator's tiny stores keep in reserve, waits until there is room. So can DeleteRecords, if more writes or another program draw on the reserve too. Nothing was lost.
+The reserve is the cause: of 90 such cases, 18 stalled with tiny stores, and none with a quarter of a real reserve. `ReserveDuringAMoveTest` has one of each.
+
+**What a review found.** Where every node got its batches four seconds late, one leader after another resigned, for as long as anyone read the piece. Now a node whose
+batches seemed lost, and then came, doesn't resign for that in the next half minute. `HistoryReadTest.leadersDoNotKeepResigning…` shows it.
 
 **Cost.** Two new kinds of message, one of which goes with each read of an old piece. While a move is overdue, each follower asks for one handoff a second from each source's replicas.

@@ -1,5 +1,7 @@
 package quire.simulator;
 
+import quire.storage.StoreConfig;
+import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ public final class Blueprint {
     long catchUpBytesPerSecond = 1 << 20;
     int copyReplyBytes = 1 << 20;
     int maxProducers = 100_000;
+    IntFunction<StoreConfig> stores = StoreConfig::tiny;
 
     @Nullable
     Consumer<String> trace;
@@ -27,6 +30,12 @@ public final class Blueprint {
 
     Blueprint(int nodes) {
         this.nodes = nodes;
+    }
+
+    /** @param byNode in place of the tiny ones */
+    public Blueprint stores(IntFunction<StoreConfig> byNode) {
+        stores = byNode;
+        return this;
     }
 
     public Blueprint seed(long value) {

@@ -35,6 +35,8 @@ final class PieceClient {
     private static final int SLOW_TICKS = Ticks.PER_SECOND;
     /** Twice what a connection's backlog may take. */
     private static final int LOST_TICKS = 2 * Ticks.PER_SECOND;
+    /** For so long after batches have come that late, the links count as slow. Another leader's might be no faster. */
+    private static final int LATE_MEMORY_TICKS = 30 * Ticks.PER_SECOND;
 
     private static final class Call {
         final PieceQuery query;
@@ -71,6 +73,10 @@ final class PieceClient {
     private final QueryWindow window = new QueryWindow();
     private long tick;
     private long lastBatchesTick;
+    /** The queries whose batches last seemed lost. They may have ended since. */
+    private List<Long> seemedLost = List.of();
+
+    private long slowUntilTick;
 
     PieceClient(ReplicaSelector selector, Network network, Supplier<Topology> topology, LongSupplier ids) {
         this.selector = selector;
@@ -133,6 +139,9 @@ final class PieceClient {
         selector.onHeard(from);
         if (answer instanceof PieceBatches && !selector.isSelf(from)) {
             lastBatchesTick = tick;
+            if (seemedLost.contains(answer.id())) {
+                slowUntilTick = tick + LATE_MEMORY_TICKS;
+            }
         }
         if (!(calls.get(answer.id()) instanceof Call call) || !call.asked.remove(from)) {
             return;
@@ -160,10 +169,16 @@ final class PieceClient {
 
     /** The pieces whose batches two replicas have sent in vain while no others came either, which puts the fault in this node's links. */
     List<Long> piecesLostOnTheWay() {
-        return calls.values().stream()
+        List<PieceQuery> lost = calls.values().stream()
                 .filter(call -> Math.max(call.sentTwiceTick, lastBatchesTick) <= tick - LOST_TICKS)
-                .map(call -> call.query.piece().pieceId())
+                .map(call -> call.query)
                 .toList();
+        if (!lost.isEmpty()) {
+            seemedLost = lost.stream().map(PieceQuery::id).toList();
+        }
+        return tick < slowUntilTick
+                ? List.of()
+                : lost.stream().map(query -> query.piece().pieceId()).toList();
     }
 
     private static boolean isOf(PieceQuery query, PieceBatches read) {

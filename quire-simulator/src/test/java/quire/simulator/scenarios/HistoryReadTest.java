@@ -1,5 +1,6 @@
 package quire.simulator.scenarios;
 
+import java.util.ArrayDeque;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -351,6 +352,30 @@ class HistoryReadTest extends RemotePieceStory {
 
         assertThat(orders.consumeAll()).isEqualTo(written);
         awaitFailure(lost);
+    }
+
+    @Test
+    void leadersDoNotKeepResigningIfEveryNodeGetsItsBatchesLate() {
+        leaveBehind(10);
+        var sentAt = new ArrayDeque<Duration>();
+        Hold slow = cluster.network()
+                .hold(sent -> sent.message() instanceof PieceBatches && sentAt.add(cluster.elapsed()));
+        List<Integer> epochs = new ArrayList<>();
+
+        for (int round = 0; round < 24; round++) {
+            var result = read(0, 1 << 20);
+            for (int step = 0; step < 60; step++) {
+                cluster.runFor(ofMillis(100));
+                while (!sentAt.isEmpty() && cluster.elapsed().minus(sentAt.getFirst()).toSeconds() >= 4) {
+                    sentAt.remove();
+                    slow.deliverOldest();
+                }
+            }
+            assertThat(result).isCompleted();
+            epochs.add(orders.row().epoch());
+        }
+
+        assertThat(epochs.subList(12, 24)).containsOnly(epochs.getLast());
     }
 
     @Test
