@@ -1,11 +1,11 @@
 package quire.simulator;
 
-import quire.storage.StoreConfig;
-import java.util.function.IntFunction;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import quire.controller.placement.PoolLayout;
+import quire.storage.StoreConfig;
 
 /** What kind of cluster to simulate. Unless told otherwise: three controllers, a fast network and fast disks. */
 public final class Blueprint {

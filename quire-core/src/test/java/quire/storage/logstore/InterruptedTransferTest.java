@@ -1,7 +1,5 @@
 package quire.storage.logstore;
 
-import quire.storage.StoreConfig;
-import quire.storage.Replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.storage.Replica;
+import quire.storage.StoreConfig;
 
 /** Copies outlast a restart, but only towards a later state of the history that they came from. */
 class InterruptedTransferTest {

@@ -1,6 +1,5 @@
 package quire.simulator.scenarios;
 
-import java.util.ArrayDeque;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -358,15 +358,16 @@ class HistoryReadTest extends RemotePieceStory {
     void leadersDoNotKeepResigningIfEveryNodeGetsItsBatchesLate() {
         leaveBehind(10);
         var sentAt = new ArrayDeque<Duration>();
-        Hold slow = cluster.network()
-                .hold(sent -> sent.message() instanceof PieceBatches && sentAt.add(cluster.elapsed()));
+        Hold slow =
+                cluster.network().hold(sent -> sent.message() instanceof PieceBatches && sentAt.add(cluster.elapsed()));
         List<Integer> epochs = new ArrayList<>();
 
         for (int round = 0; round < 24; round++) {
             var result = read(0, 1 << 20);
             for (int step = 0; step < 60; step++) {
                 cluster.runFor(ofMillis(100));
-                while (!sentAt.isEmpty() && cluster.elapsed().minus(sentAt.getFirst()).toSeconds() >= 4) {
+                while (!sentAt.isEmpty()
+                        && cluster.elapsed().minus(sentAt.getFirst()).toSeconds() >= 4) {
                     sentAt.remove();
                     slow.deliverOldest();
                 }

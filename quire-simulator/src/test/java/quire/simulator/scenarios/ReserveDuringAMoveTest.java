@@ -1,9 +1,9 @@
 package quire.simulator.scenarios;
 
-import java.util.Comparator;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -23,7 +23,8 @@ class ReserveDuringAMoveTest {
 
     @Test
     void aQuarterOfARealReserveTakesALargeHandoffAndATrim() {
-        moveOnFullDisks(SimulatedCluster.withNodes(6).journalsPerNode(2)
+        moveOnFullDisks(SimulatedCluster.withNodes(6)
+                .journalsPerNode(2)
                 .stores(node -> new StoreConfig(
                         node, 1 << 20, 16 << 20, 8 << 20, 1 << 20, 1_800_000, 3_600_000, Long.MAX_VALUE))
                 .start());
@@ -46,7 +47,9 @@ class ReserveDuringAMoveTest {
             writes.forEach(Attempt::awaitAcknowledged);
         }
         int target = cluster.topology().journals().stream()
-                .min(Comparator.comparingLong(row -> row.replicas().stream().filter(orders.row().replicas()::contains).count()))
+                .min(Comparator.comparingLong(row -> row.replicas().stream()
+                        .filter(orders.row().replicas()::contains)
+                        .count()))
                 .orElseThrow()
                 .id();
         orders.moveAsFarAs(Step.ROUTE, target);
