@@ -18,6 +18,8 @@ journal, but a partition that had moved out meanwhile went on, with 114 acknowle
   the operator then has files to delete.
 - A returning replica proves the loss only if it knows its last entries to be committed, and after a crash it doesn't. Its new leader then overwrote the only
   copy. It now sets those batches aside first (`whatTheThirdMemberDoesNotKnow…`). That too leaves small files after an ordinary outage under load, if a node is over 5 s late.
+  At first those waited for free space, which kept a full node out of its journals, and so from the trims that would have freed it. They now may use
+  the reserve (`aFullDiskDoesNotKeepItOut…`).
 - A replica outside the set that answers with a longer log is elected, since it has all that the members have (`aLongerLogOutsideTheSet…`). A schedule showed that it
   must have flushed them too, so a report now says whether it has. Otherwise it sets its last batches aside.
 

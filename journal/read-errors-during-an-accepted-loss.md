@@ -23,3 +23,6 @@ raw file would have kept other topics from being erased; a shelved replica is st
 the file. The chosen replica can't be shelved, so read errors that begin there after the loss was accepted stop the journal until they pass or that loss is accepted too.
 
 **Tests.** `SettingAsideTest`, `ReadErrorsDuringALossTest`.
+
+**Found in review.** A replica that was shelved in the middle of a catch-up got that catch-up's copies back at a restart, and nothing would have erased them with
+their topic. Replaying the shelving now abandons them too (`SettingAsideTest.aRestartDoesNotRevive…`).

@@ -69,6 +69,7 @@ final class GivenUpFiles {
         long offset;
         long length;
         long failingSinceMillis = NOT_FAILING;
+        boolean mayUseReserve;
         boolean hasAskedForRoom;
         boolean hasGaps;
         boolean lacksUnread;
@@ -119,7 +120,10 @@ final class GivenUpFiles {
         if (isDeleted.test(pieceId) || files.contains(extent.name())) {
             return true;
         }
-        copies.computeIfAbsent(extent.name(), _ -> new Copy(_ -> batches, extent, partitionName, false));
+        var copy = new Copy(_ -> batches, extent, partitionName, false);
+        // They are few, and until they are copied the replica can't hear of the trims that would free a full disk.
+        copy.mayUseReserve = true;
+        copies.putIfAbsent(extent.name(), copy);
         return false;
     }
 
@@ -221,7 +225,7 @@ final class GivenUpFiles {
     }
 
     private boolean begin(String name, Copy copy) throws IOException {
-        if (copy.expectedBytes > gauge.freeBytes() / 2) {
+        if (copy.expectedBytes > (copy.mayUseReserve ? gauge.roomBytes() : gauge.freeBytes()) / 2) {
             if (!copy.hasAskedForRoom) {
                 copy.hasAskedForRoom = true;
                 LOG.warn(

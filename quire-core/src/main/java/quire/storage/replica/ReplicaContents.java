@@ -74,8 +74,9 @@ public final class ReplicaContents {
         return journal;
     }
 
-    /** Gives it a number that no journal has. */
+    /** Gives it a number that no journal has. Nothing will install the copies of a transfer any more. */
     public void shelve() {
+        setOpenTransfer(NO_TRANSFER);
         journal = -1 - key;
     }
 

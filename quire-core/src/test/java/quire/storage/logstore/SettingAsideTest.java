@@ -114,6 +114,24 @@ class SettingAsideTest {
         assertThat(restarted.store.shelved()).isEmpty();
     }
 
+    /** Nothing would ever install them, or erase them with their topic. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestartDoesNotReviveTheCopiesOfAShelvedReplicasCatchUp(boolean checkpointed) throws IOException {
+        long retained = journal.replica().retainedBytes();
+        journal.copyTowards(journal.beyond(journal.history(), 20), () -> {});
+        assertThat(journal.replica().retainedBytes()).isGreaterThan(retained);
+        workload.running().runFor(checkpointed ? 60 * MINUTE : 100);
+        int number = workload.store().shelve(0);
+        workload.running().runFor(100);
+
+        var restarted = new RunningStore(workload.disk().copy(), StoreConfig.tiny(1), workload.random);
+        new GivenUpReplicas(restarted.store, new Salvage(restarted.store, new Catalog())).resumeShelved();
+
+        assertThat(restarted.store.shelved()).containsExactly(number);
+        assertThat(restarted.store.replica(number).retainedBytes()).isEqualTo(retained);
+    }
+
     @Test
     void anOperatorGivesItUpByDeletingTheFile() throws IOException {
         breakSector(3000);
