@@ -13,21 +13,28 @@ committed. Questions between front ends now begin with their kind.
 
 An epoch of 0 counts as none, since no leader has it.
 
+**Fixed, for groups that commit no epoch.** Such a commit is stored with the last loss of its partition's journal in the epoch's place, as a number below -1 that clients
+never see (`LossMarks`). One from before the loss is lowered in the same way, or gets an epoch for Java's client to ask about. A running member would overwrite it with its old
+position, so its commit is refused with `ILLEGAL_GENERATION` until it has rejoined. Real librdkafka 2.0.2, eager and cooperative, and kafkajs then read every new message.
+
+**Cost.** Nothing until a loss is accepted. Then one refused commit and one rebalance for each such group that reads the journal, and new messages that may be read twice. Commits without an epoch
+can now read back lower too, also one made after the loss at a coordinator that hadn't heard of it yet. A client that doesn't rejoin on that error has its commits refused until its next rebalance.
+
+**What that leaves.** A mark names one journal's last loss, so it says nothing of a partition that has moved, or of the earlier of two losses. A consumer without a commit has no mark, and
+one that assigns itself partitions can't be made to rejoin. A cooperative member that rebalances for another reason first counts as having rejoined, though it keeps its position.
+
 **Why such an offset may read back lower.** The commit is 100, the loss began at 50, and the client will fetch from wherever it is told. The coordinator has three answers.
 With 100 it skips fifty acknowledged messages. With an error, the group isn't served again though the operator has accepted the loss, and nor is a client that would have
 asked by itself. With 50 it reads each new message once, and no old one again. Only the last loses neither messages nor service, and it applies only where an operator
 has given up the very messages that the commit stood for.
 
-**Still open, for clients that know nothing of epochs, and why.** Offsets are contiguous, so the new messages get 50, 51 and so on. Take two consumers without a group. X read up to 100
+**Still open, for consumers with neither epochs nor a group, and why.** Offsets are contiguous, so the new messages get 50, 51 and so on. Take two consumers without a group. X read up to 100
 before the loss. Y has read the new messages up to 100. Each connects afresh and fetches from 100, and the two requests are the same bytes to the same cluster. Y must be given
 message 100 and nothing else. X then skips 50 to 99. Nor would it help to know X for what it is: a client discards whatever lies below the offset that it asked for, and
 "out of range" sends it to the end by default.
 
 So the two must be at different offsets, and the lost ones must never be used again. Nothing that survives says how many there were, so the partition would jump far ahead.
 That leaves a gap, or else moves the start past all that survived, where X is out of range again.
-
-A group's member could be made to rejoin and be told a lower offset. That would take an epoch stamped on every such commit, and a new generation for every group at each
-loss, so that old positions aren't committed again. It isn't built.
 
 **Tests.** `OldDisksTest.aConsumerThatKnowsNoEpochs…` is X, and is expected to fail. `.oneThatHasReadTheNewMessages…` is Y: the same story and the same request, with the
 other answer. The runbook says how to move such groups back.

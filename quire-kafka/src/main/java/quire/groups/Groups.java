@@ -56,7 +56,7 @@ public final class Groups implements AutoCloseable {
                                 new OffsetCommitApi(broker, coordinator).handler(),
                                 new OffsetFetchApi(broker, coordinator, lostOffsets).handler(),
                                 new OffsetDeleteApi(broker, coordinator).handler()),
-                        new MembershipApis(coordinator).handlers(),
+                        new MembershipApis(broker, coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
                                         new CompleteListing(broker, listings, nanoClock),

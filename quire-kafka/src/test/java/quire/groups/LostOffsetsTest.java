@@ -12,6 +12,15 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Broker;
 import quire.groups.api.CompleteListing;
 import quire.kafka.InMemoryBroker;
@@ -100,7 +109,94 @@ class LostOffsetsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0, -7})
+    void aCommitWithoutAnEpochGoesBackOnlyIfItCameBeforeTheLoss(int none) {
+        commit(5, none);
+        goOnFromTwoMessages(node);
+        assertThat(fetched().committedOffset()).isEqualTo(2);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(Math.max(none, -1));
+
+        commit(5, none);
+        node.failOver();
+        assertThat(fetched().committedOffset()).isEqualTo(5);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+    }
+
+    @Test
+    void javasClientIsGivenAnEpochToAskAboutIfSuchACommitCameBeforeTheLoss() {
+        node.clientSoftware = CompleteListing.MERGING_CLIENT;
+        commit(5, -1);
+        goOnFromTwoMessages(node);
+        assertThat(fetched().committedOffset()).isEqualTo(5);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(epoch);
+
+        commit(5, -1);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+    }
+
+    /** It had read beyond its commit, which by itself is sound. */
+    @Test
+    void aMemberThatKnowsNoEpochsHasToRejoinBeforeItCommitsAgain() {
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 1)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        node.failOver();
+        assertThat(commitAs(member, 6)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+        member = join(member.memberId());
+        assertThat(resumesAt()).isEqualTo(1);
+        assertThat(commitAs(member, 7)).isEqualTo(Errors.NONE);
+        node.failOver();
+        assertThat(commitAs(member, 8)).isEqualTo(Errors.NONE);
+        assertThat(resumesAt()).isEqualTo(8);
+    }
+
+    @Test
+    void butNotForALossInAnotherJournal() {
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 1)).isEqualTo(Errors.NONE);
+        JournalRow another = node.broker.cluster().topology().journal(node.journal());
+        node.broker.change(new Change.PutJournal(another.withLossAccepted()));
+
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+    }
+
+    private JoinGroupResponseData join(String memberId) {
+        var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
+        protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("plain"));
+        JoinGroupResponseData member = node.ask(
+                new JoinGroupRequestData()
+                        .setGroupId(GroupsFixture.GROUP)
+                        .setMemberId(memberId)
+                        .setSessionTimeoutMs(60_000)
+                        .setRebalanceTimeoutMs(60_000)
+                        .setProtocolType("workers")
+                        .setProtocols(protocols),
+                3);
+        SyncGroupResponseData synced = node.ask(
+                new SyncGroupRequestData()
+                        .setGroupId(GroupsFixture.GROUP)
+                        .setMemberId(member.memberId())
+                        .setGenerationId(member.generationId()),
+                3);
+        assertThat(synced.errorCode()).isZero();
+        return member;
+    }
+
+    private Errors commitAs(JoinGroupResponseData member, long offset) {
+        var request = request(offset, -1).setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
+        OffsetCommitResponseData response = node.ask(request, 5);
+        return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+    }
+
     private void commit(long offset, int leaderEpoch) {
+        node.commit(request(offset, leaderEpoch), 9);
+    }
+
+    private OffsetCommitRequestData request(long offset, int leaderEpoch) {
         var request = GroupsFixture.commitRequest(TOPIC, 1, offset);
         request.topics()
                 .getFirst()
@@ -108,11 +204,15 @@ class LostOffsetsTest {
                 .getFirst()
                 .setPartitionIndex(partition)
                 .setCommittedLeaderEpoch(leaderEpoch);
-        node.commit(request, 9);
+        return request;
     }
 
     private long resumesAt() {
-        return node.fetch(null).topics().getFirst().partitions().getFirst().committedOffset();
+        return fetched().committedOffset();
+    }
+
+    private OffsetFetchResponsePartitions fetched() {
+        return node.fetch(null).topics().getFirst().partitions().getFirst();
     }
 
     private void goOnFromTwoMessages(GroupsFixture on) {

@@ -30,7 +30,7 @@ public final class LostOffsets {
     /** Of the questions between front ends. */
     public static final int KIND = 1;
 
-    private record Doubt(Topic topic, int leader, OffsetFetchResponsePartitions commit) {}
+    private record Doubt(Topic topic, int leader, OffsetFetchResponsePartitions commit, int epoch) {}
 
     private final Broker broker;
     private final Directory directory;
@@ -44,13 +44,27 @@ public final class LostOffsets {
 
     /** Fails, retriably, while a leader that it needs doesn't answer. */
     CompletableFuture<OffsetFetchResponseGroup> moveBack(RequestContext context, OffsetFetchResponseGroup group) {
-        if (context.clientSoftware().equals(CompleteListing.MERGING_CLIENT)
-                || directory.topology().journals().stream().allMatch(row -> row.lossEpoch() == 0)) {
-            return completedFuture(group);
+        if (LossMarks.ofAll(directory.topology()) == 0) {
+            return completedFuture(withoutMarks(group));
         }
         return completedFuture(group)
-                .thenComposeAsync(_ -> Futures.each(context, doubtsIn(group), this::settle), context.executor())
-                .thenApply(_ -> group);
+                .thenComposeAsync(
+                        _ -> Futures.each(context, doubtsIn(group), asksByItself(context) ? LostOffsets::handOn : this::settle),
+                        context.executor())
+                .thenApply(_ -> withoutMarks(group));
+    }
+
+    static boolean asksByItself(RequestContext context) {
+        return context.clientSoftware().equals(CompleteListing.MERGING_CLIENT);
+    }
+
+    private static OffsetFetchResponseGroup withoutMarks(OffsetFetchResponseGroup group) {
+        for (var offsets : group.topics()) {
+            for (var commit : offsets.partitions()) {
+                commit.setCommittedLeaderEpoch(Math.max(commit.committedLeaderEpoch(), LossMarks.NO_EPOCH));
+            }
+        }
+        return group;
     }
 
     private List<Doubt> doubtsIn(OffsetFetchResponseGroup group) {
@@ -58,21 +72,29 @@ public final class LostOffsets {
         for (var offsets : group.topics()) {
             if (directory.topic(offsets.name(), offsets.topicId()) instanceof Topic topic) {
                 for (var commit : offsets.partitions()) {
-                    // Epochs begin at 1. A client that keeps none may leave the field at 0.
-                    if (commit.committedLeaderEpoch() < 1 || commit.partitionIndex() >= topic.partitionCount()) {
+                    if (commit.committedOffset() <= 0 || commit.partitionIndex() >= topic.partitionCount()) {
                         continue;
                     }
                     Route route = directory.catalog().routeOf(topic, commit.partitionIndex());
                     JournalRow row = directory.topology().journal(route.journal());
+                    int stored = commit.committedLeaderEpoch();
                     // One that has moved may have lost messages in any journal.
                     int safeEpoch = route.clientEpoch(route.hasMoved() ? row.epoch() : row.lossEpoch());
-                    if (commit.committedLeaderEpoch() < safeEpoch) {
-                        doubts.add(new Doubt(topic, row.leader(), commit));
+                    if (LossMarks.isEpoch(stored) && stored < safeEpoch) {
+                        doubts.add(new Doubt(topic, row.leader(), commit, stored));
+                    } else if (!route.hasMoved() && LossMarks.isFromBefore(stored, row.lossEpoch())) {
+                        doubts.add(new Doubt(topic, row.leader(), commit, row.lossEpoch() - 1));
                     }
                 }
             }
         }
         return doubts;
+    }
+
+    /** The client asks only about a commit that has an epoch. */
+    private static CompletableFuture<Doubt> handOn(Doubt doubt) {
+        doubt.commit().setCommittedLeaderEpoch(doubt.epoch());
+        return completedFuture(doubt);
     }
 
     private CompletableFuture<Doubt> settle(Doubt doubt) {
@@ -81,7 +103,10 @@ public final class LostOffsets {
                 .exceptionallyCompose(_ -> Futures.refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS))
                 .thenApply(end -> {
                     if (end.offset() < commit.committedOffset()) {
-                        commit.setCommittedOffset(end.offset()).setCommittedLeaderEpoch(end.epoch());
+                        commit.setCommittedOffset(end.offset());
+                        if (LossMarks.isEpoch(commit.committedLeaderEpoch())) {
+                            commit.setCommittedLeaderEpoch(end.epoch());
+                        }
                     }
                     return doubt;
                 });
@@ -90,7 +115,7 @@ public final class LostOffsets {
     private CompletableFuture<EpochEnd> endOf(Doubt doubt) {
         long number = doubt.topic().number();
         var partition = PartitionRef.named(doubt.topic().name(), doubt.commit().partitionIndex());
-        int epoch = doubt.commit().committedLeaderEpoch();
+        int epoch = doubt.epoch();
         if (doubt.leader() == broker.nodeId() || doubt.leader() == JournalRow.NOBODY) {
             return search(number, partition, epoch);
         }

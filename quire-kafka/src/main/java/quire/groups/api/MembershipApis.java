@@ -22,6 +22,7 @@ import org.apache.kafka.common.requests.JoinGroupResponse;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
+import quire.broker.Broker;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.limits.RequestLimits;
 import quire.kafka.ApiHandler;
@@ -36,9 +37,11 @@ public final class MembershipApis {
     /** Not KAFKA_STORAGE_ERROR, which librdkafka retries without a word to the application. */
     private static final Errors OUT_OF_SPACE = Errors.UNKNOWN_SERVER_ERROR;
 
+    private final Broker broker;
     private final Coordinator coordinator;
 
-    public MembershipApis(Coordinator coordinator) {
+    public MembershipApis(Broker broker, Coordinator coordinator) {
+        this.broker = broker;
         this.coordinator = coordinator;
     }
 
@@ -81,6 +84,7 @@ public final class MembershipApis {
         return coordinator
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     turn.admission().sync(request);
+                    turn.noteRejoining(request.memberId(), LossMarks.ofAll(broker.cluster().topology()));
                     return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
                 })
                 .exceptionally(failure -> new SyncGroupResponseData()

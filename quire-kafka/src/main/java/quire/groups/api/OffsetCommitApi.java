@@ -25,6 +25,9 @@ import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Topic;
+import quire.model.Catalog;
+import quire.model.Topology;
+import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
 public final class OffsetCommitApi {
@@ -99,6 +102,10 @@ public final class OffsetCommitApi {
         List<Unknown> unknown = new ArrayList<>();
         OffsetCommitRequestData known = withoutUnknown(request, context.caller(), unknown);
         turn.admission().commit(known);
+        if (!LostOffsets.asksByItself(context) && mayBeBeyondALoss(turn, known)) {
+            // The member rejoins, and is told where the loss began.
+            throw Errors.ILLEGAL_GENERATION.exception();
+        }
         // The library would make a group even for a commit of nothing.
         CompletableFuture<Commit> committed = known.topics().isEmpty()
                 ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
@@ -112,7 +119,32 @@ public final class OffsetCommitApi {
                         context.executor());
     }
 
-    /** A copy with only the partitions that the catalog has, and with both the name and the id of their topics. */
+    /** Whether a member that knows no epochs has gone on from a position that it had before a loss was accepted. */
+    private boolean mayBeBeyondALoss(GroupTurn turn, OffsetCommitRequestData known) {
+        Catalog catalog = broker.cluster().catalog();
+        Topology topology = broker.cluster().topology();
+        for (OffsetCommitRequestTopic asked : known.topics()) {
+            for (var commit : asked.partitions()) {
+                if (commit.committedLeaderEpoch() < LossMarks.NO_EPOCH
+                        && catalog.topic(asked.name()) instanceof Topic topic
+                        && TopicIds.of(topic).equals(asked.topicId())
+                        && !catalog.routeOf(topic, commit.partitionIndex()).hasMoved()
+                        && turn.storedOffset(asked.name(), commit.partitionIndex()) instanceof OffsetAndMetadata stored
+                        && stored.topicId.equals(asked.topicId())
+                        && LossMarks.isFromBefore(
+                                stored.leaderEpoch.orElse(LossMarks.NO_EPOCH),
+                                LossMarks.lossEpochOf(topology, topic, commit.partitionIndex()))) {
+                    return turn.hasYetToRejoin(known.memberId(), LossMarks.ofAll(topology));
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A copy with only the partitions that the catalog has, with both the name and the id of their topics, and with {@link
+     * LossMarks}.
+     */
     private OffsetCommitRequestData withoutUnknown(
             OffsetCommitRequestData request, Caller caller, List<Unknown> unknown) {
         OffsetCommitRequestData known = request.duplicate();
@@ -124,6 +156,12 @@ public final class OffsetCommitApi {
                             && unknown.add(new Unknown(ref, partition.partitionIndex())));
             if (topic != null) {
                 asked.setName(topic.name()).setTopicId(TopicIds.of(topic));
+                Topology topology = broker.cluster().topology();
+                for (var commit : asked.partitions()) {
+                    commit.setCommittedLeaderEpoch(LossMarks.toStore(
+                            commit.committedLeaderEpoch(),
+                            LossMarks.lossEpochOf(topology, topic, commit.partitionIndex())));
+                }
             }
         }
         known.topics().removeIf(asked -> asked.partitions().isEmpty());

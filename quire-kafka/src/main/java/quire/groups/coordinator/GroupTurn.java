@@ -13,6 +13,10 @@ import org.apache.kafka.coordinator.common.runtime.CoordinatorResult;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import org.apache.kafka.coordinator.group.OffsetAndMetadata;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import quire.groups.limits.Admission;
 import quire.groups.limits.GroupUsage;
 import quire.groups.limits.ReplyBudget;
@@ -66,6 +70,24 @@ public final class GroupTurn {
 
     boolean hasJoined() {
         return joined;
+    }
+
+    /** @param losses stands for all that have been accepted so far, and is 0 if none has */
+    public void noteRejoining(String memberId, long losses) {
+        if (losses != 0 && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member) {
+            shard.lossesAtJoining.put(member, losses);
+        }
+    }
+
+    /** Only of a classic group's member. One that joined under another coordinator may be asked to do so again. */
+    public boolean hasYetToRejoin(String memberId, long losses) {
+        return shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
+                && shard.lossesAtJoining.getOrDefault(member, 0L) != losses;
+    }
+
+    public @Nullable OffsetAndMetadata storedOffset(String topic, int partition) {
+        return shard.leases()
+                .latest(new OffsetCommitKey().setGroup(groupId).setTopic(topic).setPartition(partition));
     }
 
     /** Throws if the answer is to be left out of the reply. */

@@ -18,6 +18,10 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard.DeletedTopic;
 import org.apache.kafka.coordinator.group.GroupMetadataManager;
 import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.apache.kafka.coordinator.group.classic.ClassicGroup;
+import org.apache.kafka.coordinator.group.classic.ClassicGroupMember;
 import quire.groups.limits.Admission;
 import quire.groups.limits.GroupMemory;
 import quire.groups.limits.GroupUsage;
@@ -45,6 +49,9 @@ final class HostedShard implements GroupWork {
     final ShardTenants tenants;
     final GroupTimers timers;
     final PatternTasks patterns;
+    /** Weak, since the library doesn't say when a member goes. */
+    final Map<ClassicGroupMember, Long> lossesAtJoining = new WeakHashMap<>();
+
     private final Library library;
     private final FairScheduler scheduler;
     private final GroupMemory memory;
@@ -215,6 +222,11 @@ final class HostedShard implements GroupWork {
 
     private @Nullable Group group(String groupId) {
         return Objects.requireNonNull(groups).maybeGroup(groupId, Long.MAX_VALUE);
+    }
+
+    @Nullable
+    ClassicGroupMember classicMember(String groupId, String memberId) {
+        return group(groupId) instanceof ClassicGroup classic ? classic.member(memberId) : null;
     }
 
     private @Nullable String groupOfTimer(String key) {

@@ -42,10 +42,15 @@ final class OffsetLeases {
         return commit;
     }
 
+    @Nullable
+    OffsetAndMetadata latest(OffsetCommitKey key) {
+        return GroupCoordinatorServices.latestOffset(offsets, key);
+    }
+
     private boolean areAllCovered(List<CoordinatorRecord> commit) {
         for (CoordinatorRecord record : commit) {
             if (!covers(
-                    GroupCoordinatorServices.latestOffset(offsets, (OffsetCommitKey) record.key()), valueOf(record))) {
+                    latest((OffsetCommitKey) record.key()), valueOf(record))) {
                 return false;
             }
         }
