@@ -20,3 +20,6 @@ Setting aside only what follows the fork would be cheaper, but the chosen log ma
 **Cost.** After an accepted loss, each other replica that holds messages is copied whole, with two flushes a partition, before it can
 catch up, and the journal's writes wait for the first of them. The files take space until an operator deletes them, and a node that lacks
 the room stays out of the journal, and says why.
+
+**Found in review.** Of two equally long logs, the preview named the preferred leader's, and the controller took the lowest node's, which may be the damaged one.
+The preview now names the one that is taken (`LossPreviewTest.ofEqualLogs…`).

@@ -1,6 +1,7 @@
 package quire.cli;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -98,7 +99,10 @@ final class LossPreview {
         Integer leader = details.journal().leader();
         Replica kept = null;
         Reach best = null;
-        for (Replica replica : details.replicas()) {
+        // Of equal logs, the controller takes that of the lowest node.
+        for (Replica replica : details.replicas().stream()
+                .sorted(Comparator.comparingInt(Replica::node))
+                .toList()) {
             if (replica.status() instanceof ReplicaStatus status
                     && (leader == null ? best == null || status.reach().beats(best) : leader == replica.node())) {
                 kept = replica;

@@ -47,6 +47,13 @@ class LossPreviewTest {
                 .doesNotContain("LACKS");
     }
 
+    /** They may differ in their damage. */
+    @Test
+    void ofEqualLogsItNamesTheOneThatTheControllerTakes() {
+        assertThat(preview(null, log(2, 1, 50, COMMITTED), log(1, 1, 50, COMMITTED)))
+                .contains("from node 1's log");
+    }
+
     @Test
     void aLeaderKeepsItsLog() {
         assertThat(preview(1, log(1, 3, 21, new Floor(1, 20)), log(2, 1, 50, COMMITTED)))

@@ -7,18 +7,18 @@ import static quire.groups.GroupsFixture.TOPIC;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.apache.kafka.common.message.JoinGroupRequestData;
-import org.apache.kafka.common.message.JoinGroupResponseData;
-import org.apache.kafka.common.message.SyncGroupRequestData;
-import org.apache.kafka.common.message.SyncGroupResponseData;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quire.broker.Broker;
@@ -187,9 +187,11 @@ class LostOffsetsTest {
     }
 
     private Errors commitAs(JoinGroupResponseData member, long offset) {
-        var request = request(offset, -1).setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
+        var request =
+                request(offset, -1).setMemberId(member.memberId()).setGenerationIdOrMemberEpoch(member.generationId());
         OffsetCommitResponseData response = node.ask(request, 5);
-        return Errors.forCode(response.topics().getFirst().partitions().getFirst().errorCode());
+        return Errors.forCode(
+                response.topics().getFirst().partitions().getFirst().errorCode());
     }
 
     private void commit(long offset, int leaderEpoch) {

@@ -49,7 +49,8 @@ public final class LostOffsets {
         }
         return completedFuture(group)
                 .thenComposeAsync(
-                        _ -> Futures.each(context, doubtsIn(group), asksByItself(context) ? LostOffsets::handOn : this::settle),
+                        _ -> Futures.each(
+                                context, doubtsIn(group), asksByItself(context) ? LostOffsets::handOn : this::settle),
                         context.executor())
                 .thenApply(_ -> withoutMarks(group));
     }

@@ -84,7 +84,8 @@ public final class MembershipApis {
         return coordinator
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     turn.admission().sync(request);
-                    turn.noteRejoining(request.memberId(), LossMarks.ofAll(broker.cluster().topology()));
+                    turn.noteRejoining(
+                            request.memberId(), LossMarks.ofAll(broker.cluster().topology()));
                     return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
                 })
                 .exceptionally(failure -> new SyncGroupResponseData()

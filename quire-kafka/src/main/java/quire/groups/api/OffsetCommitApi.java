@@ -14,6 +14,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResp
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
+import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 import quire.broker.Broker;
 import quire.groups.coordinator.Coordinator;
 import quire.groups.coordinator.Futures;
@@ -24,10 +25,9 @@ import quire.kafka.ApiHandler;
 import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
-import quire.model.Topic;
 import quire.model.Catalog;
+import quire.model.Topic;
 import quire.model.Topology;
-import org.apache.kafka.coordinator.group.OffsetAndMetadata;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
 public final class OffsetCommitApi {

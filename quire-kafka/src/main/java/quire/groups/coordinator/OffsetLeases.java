@@ -49,8 +49,7 @@ final class OffsetLeases {
 
     private boolean areAllCovered(List<CoordinatorRecord> commit) {
         for (CoordinatorRecord record : commit) {
-            if (!covers(
-                    latest((OffsetCommitKey) record.key()), valueOf(record))) {
+            if (!covers(latest((OffsetCommitKey) record.key()), valueOf(record))) {
                 return false;
             }
         }
