@@ -17,7 +17,15 @@ unreadable checkpoint files. If the files can be read again first, it exits, and
 its log there, and the journal never had a leader again. The second attempt refused to start until an operator allowed it. That also kept the node's voter
 out of a cold start, which needs all three. Believing the journal's row without asking its leader fails too: after an outage it still names the dead one. And without waiting to be shown as down, two nodes gave up on the word of a leader that then resigned in their favour, in 1 random schedule of 400.
 
-**Tests.** `PassingReadErrorTest`, `BadSectorsInAnOutageTest`, and `BadSectorAtStartTest`, which also cuts the giving up short at every step.
+**What a review found.** The node still gave up what it should have kept, in three ways. A leader's answer counted for ever, though the leader had died since; now it counts for a second.
+Restored metadata that gave the node no journal was taken to need none of its logs, even the only one; now it waits while it knows more than the controllers, and for every journal that it holds or that is
+unverified. And an error had passed only once every file could be read to its end, so one lasting bad sector in a twin checkpoint, or past the log's END, cost it all that the passing one hid; now it
+repeats just the reads that failed. Also, without a checkpoint, one data file's unreadable start kept the store from opening.
+
+**What stays.** Two of a journal's nodes that return from an outage with lasting bad sectors wait for an operator, even if the third has everything: its disk might be an old copy, and their sectors the only proof. And a
+disk that can't say whose it is doesn't open.
+
+**Tests.** `PassingReadErrorTest`, `WithheldStoreTest`, `BadSectorsInAnOutageTest`, and `BadSectorAtStartTest`, which also cuts the giving up short at every step.
 
 **Cost.** Such a node is ready at least five seconds later. An error that lasts longer than that on one node costs it its disk id, though it might have passed, and with both checkpoint files
 a copy of everything. If a journal can't elect a leader without that disk, the whole node waits for the error to pass or for an operator, since the sector may hold the only copy.

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.quorum.SegmentFile.Condition;
 
 /** Reads files that Ratis wrote, so it also notices an upgrade that changes their format. */
@@ -96,6 +97,26 @@ class SegmentFileTest {
             voters.start(1, 2, 3);
             voters.awaitAgreement();
         }
+    }
+
+    @Test
+    @ExpectedToFail("Nothing in the file says that the two entries were of one write, which was never flushed")
+    void aWriteOfTwoEntriesThatKeptOnlyItsLaterSectorsIsTornToo() throws IOException {
+        SegmentFile segment;
+        try (Voters voters = new Voters(root, 3)) {
+            voters.found();
+            voters.commit("first", 3000);
+            voters.commit("second", 3000);
+            voters.awaitAgreement();
+            voters.stop(1, 2, 3);
+            segment = lastSegment(voters, 1);
+        }
+        byte[] whole = Files.readAllBytes(segment.path());
+        int last = startOfEntryBefore(segment, whole, segment.scan().goodBytes());
+
+        Files.write(segment.path(), withoutSectorFrom(whole, startOfEntryBefore(segment, whole, last)));
+
+        assertThat(segment.scan().condition()).isEqualTo(Condition.TORN);
     }
 
     private static int startOfEntryBefore(SegmentFile segment, byte[] bytes, int end) throws IOException {

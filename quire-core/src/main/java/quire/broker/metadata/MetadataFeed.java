@@ -109,7 +109,7 @@ public final class MetadataFeed {
             return;
         }
         if (isWithheld()) {
-            if (otherCopies.areConfirmed()) {
+            if (otherCopies.areConfirmed(history.describe(), tick)) {
                 store.giveUpUnreadable();
             }
             return;
@@ -131,7 +131,7 @@ public final class MetadataFeed {
     }
 
     public void onKnockAnswered(Member from) {
-        otherCopies.onAnswer(from);
+        otherCopies.onAnswer(from, tick);
     }
 
     private Hello hello() {

@@ -11,6 +11,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import quire.storage.disk.BadSectors;
 import quire.storage.disk.Disk;
 import quire.storage.index.IndexHealth;
 import quire.storage.index.IndexRun;
@@ -110,14 +111,7 @@ public final class DiskRecovery {
 
     /** The beginning of time. If the log still reaches back that far, everything is rebuilt from it. */
     private Checkpoint withoutCheckpoint(int nodeId) throws IOException {
-        StoreIdentity identity = StoreIdentity.of(nodeId, 0);
-        for (DataFile file : onDisk.values()) {
-            long end = Math.min(file.end(), file.address() + 1024);
-            LogRecord first = new LogRecordScanner(disk, file, file.address(), end).next();
-            if (first != null && first.kind() == LogRecord.Kind.IDENTITY && identity.clusterId() == 0) {
-                identity = StoreIdentity.read(first.body());
-            }
-        }
+        StoreIdentity identity = identityInFiles(nodeId);
         if (!onDisk.isEmpty()) {
             losses.add("no checkpoint can be read");
         }
@@ -133,6 +127,30 @@ public final class DiskRecovery {
                 List.of(),
                 List.of(),
                 List.of());
+    }
+
+    /** One file's word is enough. But a disk that a read error keeps from saying whose it is may be another cluster's. */
+    private StoreIdentity identityInFiles(int nodeId) throws IOException {
+        StoreIdentity identity = StoreIdentity.of(nodeId, 0);
+        IOException failure = null;
+        for (DataFile file : onDisk.values()) {
+            long end = Math.min(file.end(), file.address() + 1024);
+            try {
+                LogRecord first = new LogRecordScanner(disk, file, file.address(), end).next();
+                if (first != null && first.kind() == LogRecord.Kind.IDENTITY && identity.clusterId() == 0) {
+                    identity = StoreIdentity.read(first.body());
+                }
+            } catch (IOException e) {
+                if (!BadSectors.mayExplain(e)) {
+                    throw e;
+                }
+                failure = e;
+            }
+        }
+        if (failure != null && identity.clusterId() == 0) {
+            throw failure;
+        }
+        return identity;
     }
 
     private void findNamedFiles() {
@@ -204,7 +222,7 @@ public final class DiskRecovery {
                     || provenFlushedAddress > replayedTo
                     || hasLaterSegment(segment);
             if (!hasEnded && mayGoOn) {
-                unreadable.note(segment, e);
+                unreadable.note(segment, e, scanner::next);
                 losses.add("part of " + segment + " can't be read");
             }
             return null;

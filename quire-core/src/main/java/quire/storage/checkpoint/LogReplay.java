@@ -74,7 +74,7 @@ final class LogReplay {
             try {
                 record = read(extent);
             } catch (IOException e) {
-                unreadable.note(Objects.requireNonNull(files.holding(extent.address())), e);
+                unreadable.note(Objects.requireNonNull(files.holding(extent.address())), e, () -> read(extent));
             }
             if (record == null || record.replica() != image.key()) {
                 replica.loseFrom(extent.address());

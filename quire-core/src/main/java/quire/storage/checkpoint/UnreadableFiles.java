@@ -1,7 +1,9 @@
 package quire.storage.checkpoint;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,9 +22,14 @@ public final class UnreadableFiles {
     private static final String COPY = OrphanFiles.SET_ASIDE + "unfinished";
     private static final String LEAVE = "skip-unreadable-";
 
+    interface Read {
+        void run() throws IOException;
+    }
+
     private final Disk disk;
     private final SortedMap<String, Long> listing;
     private final Set<String> names = new TreeSet<>();
+    private final List<Read> failedReads = new ArrayList<>();
 
     UnreadableFiles(Disk disk, SortedMap<String, Long> listing) {
         this.disk = disk;
@@ -30,23 +37,29 @@ public final class UnreadableFiles {
     }
 
     /** Throws the error unless a bad sector explains it. */
-    void note(DataFile segment, IOException error) throws IOException {
+    void note(DataFile segment, IOException error, Read again) throws IOException {
         if (!BadSectors.mayExplain(error)) {
             throw error;
         }
         names.add(segment.name());
+        failedReads.add(again);
     }
 
     /** The same, for an error that left no checkpoint to go on from. */
     void noteCheckpoints(IOException error) throws IOException {
         for (String name : listing.keySet()) {
-            if (CheckpointFiles.isCheckpoint(name) && !canRead(name)) {
+            if (CheckpointFiles.isCheckpoint(name) && !works(() -> readAll(name))) {
                 names.add(name);
             }
         }
         if (names.isEmpty()) {
             throw error;
         }
+        failedReads.add(() -> {
+            try (Arena arena = Arena.ofConfined()) {
+                CheckpointFiles.readNewest(disk, listing, arena);
+            }
+        });
     }
 
     /** The files that an operator has yet to create, if the store is to go on without asking other replicas. */
@@ -57,21 +70,24 @@ public final class UnreadableFiles {
                 .toList();
     }
 
-    public boolean canAllBeRead() throws IOException {
-        for (String name : names) {
-            if (!canRead(name)) {
-                return false;
-            }
+    /** Repeats only the reads that recovery needed, since a sector that stays bad elsewhere in those files hides nothing. */
+    public boolean haveErrorsPassed() throws IOException {
+        while (!failedReads.isEmpty() && works(failedReads.getLast())) {
+            failedReads.removeLast();
         }
-        return true;
+        return failedReads.isEmpty();
     }
 
-    private boolean canRead(String name) throws IOException {
+    private void readAll(String name) throws IOException {
         ByteBuffer part = ByteBuffer.allocate(COPY_BYTES);
+        for (long position = 0; position < listing.getOrDefault(name, 0L); position += COPY_BYTES) {
+            disk.read(name, position, part.clear());
+        }
+    }
+
+    private static boolean works(Read read) throws IOException {
         try {
-            for (long position = 0; position < listing.getOrDefault(name, 0L); position += COPY_BYTES) {
-                disk.read(name, position, part.clear());
-            }
+            read.run();
             return true;
         } catch (IOException e) {
             if (!BadSectors.mayExplain(e)) {
@@ -88,6 +104,7 @@ public final class UnreadableFiles {
 
     /** Sets aside the segments that are still in use, each leaving a copy of what the store has taken from it. */
     void setAside(DataFiles files) throws IOException {
+        failedReads.clear();
         for (String name : names) {
             if (DataFile.named(name, 0) instanceof DataFile named
                     && files.holding(named.address()) instanceof DataFile segment

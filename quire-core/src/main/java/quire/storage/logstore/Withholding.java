@@ -63,7 +63,7 @@ final class Withholding {
         boolean isLastTry = ++tries >= LEAST_TRIES && mayGiveUp;
         mayGiveUp = false;
         tasks.inBackground(() -> {
-            if (unreadable.canAllBeRead()) {
+            if (unreadable.haveErrorsPassed()) {
                 throw new IOException(unreadable + " could not be read at the start, but now can, and nothing is lost");
             }
             if (isLastTry) {

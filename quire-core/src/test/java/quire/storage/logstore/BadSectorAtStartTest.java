@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.storage.StoreConfig;
 import quire.storage.disk.SimulatedDisk;
 
@@ -92,6 +93,76 @@ class BadSectorAtStartTest {
         workload.reopen(disk, true);
         assertThat(workload.store().diskId()).isEqualTo(diskId);
         workload.checkEverything();
+    }
+
+    @Test
+    void norIfItPassesForOnlyOneOfTheCheckpointFiles() throws IOException {
+        SimulatedDisk disk = workload.disk().copy();
+        List<String> pair = workload.files(".checkpoint");
+        pair.forEach(name -> disk.breakSector(name, 20));
+        long changes = disk.changes();
+        var withheld = new RunningStore(disk, StoreConfig.tiny(1), workload.random);
+        withheld.runFor(60_000);
+
+        disk.breakSector(pair.getLast(), -1);
+        withheld.store.giveUpUnreadable();
+        withheld.runFor(2_000);
+
+        assertThat(withheld.failures).hasSize(1);
+        assertThat(disk.changes()).isEqualTo(changes);
+        workload.reopen(disk, true);
+        workload.checkEverything();
+    }
+
+    @Test
+    void norIfASectorThatNothingNeedsStaysUnreadable() throws IOException {
+        var rareCheckpoints = new StoreConfig(1, 16 << 10, 8 << 10, 1 << 20, 4 << 10, 10_000, 10_000, Long.MAX_VALUE);
+        Workload fresh = new Workload(3, rareCheckpoints);
+        for (int i = 0; i < 3; i++) {
+            fresh.journals.getFirst().produce(0, 440);
+        }
+        fresh.running().runFor(300);
+        long diskId = fresh.store().diskId();
+        SimulatedDisk disk = fresh.disk().copy();
+        String segment = fresh.files(".log").getLast();
+        disk.breakSector(segment, 1400);
+        var withheld = new RunningStore(disk, rareCheckpoints, fresh.random);
+        withheld.runFor(60_000);
+
+        disk.breakSector(segment, disk.list().getOrDefault(segment, 0L) - 1);
+        withheld.store.giveUpUnreadable();
+        withheld.runFor(2_000);
+
+        assertThat(withheld.failures).hasSize(1);
+        fresh.reopen(disk, true);
+        assertThat(fresh.store().diskId()).isEqualTo(diskId);
+    }
+
+    @Test
+    void aStoreWithNoCheckpointOpensThoughTheStartOfADataFileCannotBeReadEither() throws IOException {
+        workload.store().joinCluster(7);
+        workload.produceMix(200);
+        workload.settle();
+        SimulatedDisk disk = workload.disk().copy();
+        workload.files(".checkpoint").forEach(name -> disk.breakSector(name, 20));
+        disk.breakSector(workload.files(".log").getFirst(), 0);
+        var withheld = new RunningStore(disk, StoreConfig.tiny(1), workload.random);
+        withheld.runFor(60_000);
+
+        withheld.store.giveUpUnreadable();
+        withheld.runFor(2_000);
+
+        assertThat(withheld.failures).isEmpty();
+        assertThat(withheld.store.withheldFor()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("Nothing that it can read says whose disk it is")
+    void soDoesOneThatCanReadTheStartOfNone() throws IOException {
+        SimulatedDisk disk = workload.disk().copy();
+        disk.list().keySet().forEach(name -> disk.breakSector(name, 0));
+
+        new RunningStore(disk, StoreConfig.tiny(1), workload.random).runFor(1_000);
     }
 
     /** Whatever is left, the store either has it all or owns up to a loss. */
