@@ -37,6 +37,11 @@ public final class SecureCluster implements AutoCloseable {
     }
 
     public SecureCluster(Path dir, List<String> options, String... settings) {
+        this(List.of(), dir, options, settings);
+    }
+
+    /** @param wrapper the start of a command that runs the rest of it, and whose limits the nodes inherit */
+    public SecureCluster(List<String> wrapper, Path dir, List<String> options, String... settings) {
         this.dir = dir;
         List<String> up = new ArrayList<>(
                 List.of("cluster", "up", "--secure", "--dir", dir.toString(), "--port", "" + ports.first()));
@@ -44,7 +49,9 @@ public final class SecureCluster implements AutoCloseable {
         for (String setting : settings) {
             up.addAll(List.of("--set", setting));
         }
-        printed = Distribution.run(up.toArray(String[]::new)).checked();
+        List<String> command = new ArrayList<>(wrapper);
+        command.addAll(Distribution.command(up));
+        printed = Processes.run("", command).checked();
         layout = LocalLayout.read(dir).orElseThrow();
     }
 

@@ -8,9 +8,9 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.NodeInfo;
+import quire.model.Ticks;
 import quire.protocol.ControlMessage.Knock;
 import quire.protocol.NodeHistory;
-import quire.model.Ticks;
 
 /**
  * Finds out, for a node that doesn't register because it can't read all of its store, whether its journals can do without it.

@@ -167,7 +167,7 @@ final class Guest implements Visitor {
         if (gone || known == null) {
             return false;
         }
-        if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant())) {
+        if (!known.isUnrestricted() && !allowance.tryConnect(accepted.tenant(), stranger.mostForOneTenant())) {
             Audit.refusal(
                     accepted.name(), from.getHostAddress(), "log in", "the tenant has all the connections that it may");
             return false;

@@ -127,8 +127,8 @@ final class Account {
                 : wait;
     }
 
-    synchronized boolean tryConnect() {
-        boolean fits = connections < limit(Quota.CONNECTIONS);
+    synchronized boolean tryConnect(long room) {
+        boolean fits = connections < Math.min(room, limit(Quota.CONNECTIONS));
         connections += fits ? 1 : 0;
         return fits;
     }

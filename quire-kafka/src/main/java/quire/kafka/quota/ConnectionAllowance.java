@@ -44,8 +44,13 @@ public final class ConnectionAllowance {
 
     /** False if the tenant has all the connections that it may. */
     public boolean tryConnect(String tenant) {
+        return tryConnect(tenant, Long.MAX_VALUE);
+    }
+
+    /** @param room the most that the node can give it, whatever its quota */
+    public boolean tryConnect(String tenant, long room) {
         Account account = accounts.of(tenant);
-        if (account.tryConnect()) {
+        if (account.tryConnect(room)) {
             own = account;
             writer = account;
             reader = account;

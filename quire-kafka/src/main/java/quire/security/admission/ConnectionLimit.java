@@ -6,7 +6,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts a port's open connections, whoever's they are. Any thread may call it. */
+/**
+ * Counts a port's recognised connections. Strangers' are bounded by their {@link Places}, and would keep newcomers out if they
+ * counted here. Any thread may call it.
+ */
 final class ConnectionLimit {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimit.class);
 
@@ -18,15 +21,24 @@ final class ConnectionLimit {
         this.most = most;
     }
 
-    /** Counts the connection until it closes. Returns whether there is room for it. */
-    boolean admits(Channel channel) {
-        long count = open.incrementAndGet();
+    /** Counts the connection until it closes. */
+    void add(Channel channel) {
+        open.incrementAndGet();
         channel.closeFuture().addListener(_ -> open.decrementAndGet());
+    }
+
+    boolean hasRoom() {
+        long count = open.get();
         if (count <= most / 2) {
             hasWarned.set(false);
-        } else if (count > most && !hasWarned.getAndSet(true)) {
+        } else if (count >= most && !hasWarned.getAndSet(true)) {
             LOG.warn("Turning clients away, since {} connections are all that the limit on open files allows", most);
         }
-        return count <= most;
+        return count < most;
+    }
+
+    /** A tenant that has so many already gets no more, so it leaves an eighth of what the others have left it. */
+    long mostForOneTenant() {
+        return 7L * Math.clamp(most - open.get(), 0, Integer.MAX_VALUE);
     }
 }

@@ -106,7 +106,7 @@ public final class GuardedPort implements AutoCloseable {
     }
 
     private void accept(SocketChannel channel) {
-        if (!service.isOpen() || channel.remoteAddress() == null || !limit.admits(channel)) {
+        if (!service.isOpen() || channel.remoteAddress() == null || !limit.hasRoom()) {
             channel.close();
         } else if (service.trustsAsProxy(channel.remoteAddress().getAddress())) {
             channel.config().setRecvByteBufAllocator(new ReplaceableReadSizes());
@@ -120,7 +120,7 @@ public final class GuardedPort implements AutoCloseable {
     }
 
     private void admit(SocketChannel channel, Call call) {
-        var stranger = new Stranger(channel, call, reputations, workers);
+        var stranger = new Stranger(channel, call, reputations, workers, limit);
         Tls secure = tls;
         if (secure == null) {
             stranger.moveTo(loggingIn);

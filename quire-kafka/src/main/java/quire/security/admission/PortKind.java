@@ -19,7 +19,7 @@ public enum PortKind {
     /** A port has four sets of places, so the client port's take an eighth of the limit, and all ports' under a quarter. */
     private static final int DESCRIPTORS_PER_PLACE = 32;
 
-    /** For the store's files, the links to other nodes and the libraries. The other three ports' strangers come on top. */
+    /** For the store's files, the links to other nodes and the libraries. The four ports' strangers come on top. */
     private static final int OWN_DESCRIPTORS = 1024;
 
     private static final int HEAP_BYTES_PER_PLACE = 512 << 10;
@@ -47,7 +47,7 @@ public enum PortKind {
 
     /** Clients leave some descriptors to the rest of the node, which has to stop if its store can't open a file. */
     long mostConnections() {
-        long others = OWN_DESCRIPTORS + 3L * 4 * PEERS.places();
+        long others = OWN_DESCRIPTORS + 4L * (CLIENTS.places() + 3L * PEERS.places());
         return this == CLIENTS ? Math.max(descriptors() / 4, descriptors() - others) : Long.MAX_VALUE;
     }
 

@@ -29,16 +29,18 @@ public final class Stranger {
     private final Origin origin;
     private final Reputations reputations;
     private final FairWorkers workers;
+    private final ConnectionLimit limit;
     private final Future<?> deadline;
     private @Nullable Places<Stranger> places;
     private @Nullable CompletableFuture<?> lastWork;
     private boolean recognised;
 
-    Stranger(SocketChannel channel, Call call, Reputations reputations, FairWorkers workers) {
+    Stranger(SocketChannel channel, Call call, Reputations reputations, FairWorkers workers, ConnectionLimit limit) {
         this.channel = channel;
         this.call = call;
         this.reputations = reputations;
         this.workers = workers;
+        this.limit = limit;
         origin = reputations.of(call.from().getAddress());
         deadline = channel.eventLoop().schedule(this::expel, SECONDS_TO_LOG_IN, TimeUnit.SECONDS);
         channel.attr(KEY).set(this);
@@ -61,8 +63,14 @@ public final class Stranger {
             recognised = true;
             deadline.cancel(false);
             leave();
+            limit.add(channel);
             reputations.record(origin, true);
         }
+    }
+
+    /** The connections that its tenant may have on this port just now, whatever its quota. */
+    public long mostForOneTenant() {
+        return limit.mostForOneTenant();
     }
 
     /** Does slow work off the event loop, when it is this caller's turn. It fails if the connection closes first. */

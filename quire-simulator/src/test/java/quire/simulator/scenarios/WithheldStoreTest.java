@@ -85,7 +85,9 @@ class WithheldStoreTest {
         cluster.runFor(ofSeconds(6));
         orders.produce("precious").awaitAcknowledged();
         cluster.runUntil(
-                () -> struck.stream().noneMatch(node -> node.filesHolding("precious").isEmpty()), ofSeconds(1));
+                () -> struck.stream()
+                        .noneMatch(node -> node.filesHolding("precious").isEmpty()),
+                ofSeconds(1));
 
         replicas.forEach(SimulatedNode::kill);
         struck.forEach(node -> node.damageDisk(disk -> disk.breakSectorHolding("precious")));
