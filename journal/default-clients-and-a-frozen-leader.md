@@ -21,6 +21,13 @@ left most Java clients waiting 30 s all the same.
 - While a node is down, two others stand in at its port. With none, kafkajs sometimes waited 32 s. A stand-in sees from the header that it wasn't
   meant, and hangs up on ListGroups and DescribeLogDirs, whose answers would pass for the other node's.
 
+**Found in review.**
+
+- A hang-up wasn't enough for `rd_kafka_list_groups`, which overlooks one. While the door couldn't reach a live node, it returned 19 of 30 groups as all of them.
+  A stand-in now keeps that call waiting, and it reports a partial answer.
+- A stand-in called a question about the node's settings invalid, which no client retries. It hangs up on that too.
+- A fault test whose probes dial one node must ask who answered. Ours credited stand-ins' acknowledgements to the node that was cut off, and called them unreplicated.
+
 **Tests.** `FaultTest.throughAFrontDoor…` freezes each of three nodes, and cuts each off, with and without TLS. Java, librdkafka and kafkajs all wrote again in 3.2 to 4.8 s.
 `FrontDoorTest` has the forged headers, the guesser and the stand-in, and `LocalFrontDoorTest` the command and the audit log.
 

@@ -94,7 +94,7 @@ final class Bootstrap {
         return new CommandFailure(
                 CommandFailure.UNREACHABLE,
                 "no node answers at " + this
-                        + "; check --bootstrap, which takes client ports and not the console's, and --client-config if the"
+                        + "; check --bootstrap, which takes nodes' client ports and not the console's or a front door's, and --client-config if the"
                         + " cluster is secure, or start one with `quire cluster up`");
     }
 

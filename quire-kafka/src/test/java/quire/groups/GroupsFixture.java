@@ -114,7 +114,8 @@ final class GroupsFixture implements AutoCloseable {
                 Runnable::run,
                 new ConnectionAllowance(new Accounts(broker, Runnable::run)),
                 () -> true,
-                clientSoftware);
+                clientSoftware,
+                false);
         return handler.action().apply(context, request).thenApply(response ->
                 (T) overTheWire(response, type.newResponse(), version));
     }

@@ -12,12 +12,16 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -129,6 +133,49 @@ class FrontDoorTest {
                 }
             }
         }
+    }
+
+    /** It would overlook a broken connection if another node answered later, and return the others' groups as all. */
+    @Test
+    void aStandInLeavesLibrdkafkasOlderListingWaiting() throws IOException {
+        try (var node = new SecureServer(TRUSTED);
+                RawClient own = loggedIn(node, "operator", OWN_PORT);
+                RawClient misled = loggedIn(node, "operator", OWN_PORT + 1)) {
+            for (RawClient client : List.of(misled, own)) {
+                client.send(
+                        new ApiVersionsRequestData()
+                                .setClientSoftwareName("librdkafka")
+                                .setClientSoftwareVersion("2.0.2"),
+                        3);
+                client.receive(ApiVersionsResponseData.class);
+                client.send(new ListGroupsRequestData(), 0);
+            }
+
+            assertThat(own.receive(ListGroupsResponseData.class).errorCode()).isZero();
+            assertThat(misled.staysSilentFor(500)).isTrue();
+        }
+    }
+
+    /** A client asks again after a hang-up, but gives up when told that its request was invalid. */
+    @Test
+    void aStandInDescribesTopicsButHangsUpOnAQuestionAboutANodesSettings() throws IOException {
+        try (var node = new SecureServer(TRUSTED);
+                RawClient misled = loggedIn(node, "operator", OWN_PORT + 1)) {
+            node.broker.createTopic("acme.orders", 1);
+            var topic = misled.call(settingsOf(ConfigResource.Type.TOPIC, "acme.orders"), DescribeConfigsResponseData.class);
+            assertThat(topic.results().getFirst().configs()).isNotEmpty();
+
+            misled.send(settingsOf(ConfigResource.Type.BROKER, "" + (InMemoryBroker.NODE + 1)));
+
+            assertThat(misled.isClosedByServer()).isTrue();
+        }
+    }
+
+    private static DescribeConfigsRequestData settingsOf(ConfigResource.Type type, String name) {
+        return new DescribeConfigsRequestData()
+                .setResources(List.of(new DescribeConfigsRequestData.DescribeConfigsResource()
+                        .setResourceType(type.id())
+                        .setResourceName(name)));
     }
 
     private static boolean isLockedOut(SecureServer node, String guesser) {

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -153,6 +154,17 @@ final class RawClient implements AutoCloseable {
             return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Whether neither a byte nor the end of the stream comes. It is of no more use afterwards. */
+    boolean staysSilentFor(int millis) throws SocketException {
+        socket.setSoTimeout(millis);
+        try {
+            isClosedByServer();
+            return false;
+        } catch (UncheckedIOException e) {
+            return e.getCause() instanceof SocketTimeoutException;
         }
     }
 

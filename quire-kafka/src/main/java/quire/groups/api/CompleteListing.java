@@ -58,6 +58,10 @@ public final class CompleteListing {
     }
 
     CompletableFuture<List<ListedGroup>> list(RequestContext context, ListGroupsRequestData request) {
+        // Such a client overlooks a hang-up too, so a front door's stand-in keeps it waiting.
+        if (!overlooksRefusals(context)) {
+            context.requireIntendedNode();
+        }
         return listPatiently(nanoClock.getAsLong(), RETRY_MILLIS, context, request);
     }
 
@@ -84,7 +88,7 @@ public final class CompleteListing {
     private CompletableFuture<List<ListedGroup>> gather(
             long askedNanos, RequestContext context, ListGroupsRequestData request) {
         Map<Part, List<Integer>> plan = plan(askedNanos, context);
-        if (plan == null) {
+        if (plan == null || context.standsIn()) {
             return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
         }
         return Futures.all(plan.entrySet().stream()

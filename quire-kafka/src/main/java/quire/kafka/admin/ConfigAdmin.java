@@ -43,12 +43,17 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
     /** Syncs first, so that it shows a change that was just made through another node. */
     private CompletableFuture<DescribeConfigsResponseData> describe(
             RequestContext context, DescribeConfigsRequestData request) {
-        boolean namesTopics = request.resources().stream()
-                .anyMatch(resource -> resource.resourceType() == ConfigResource.Type.TOPIC.id());
-        return (namesTopics ? directory.syncPatiently() : CompletableFuture.completedFuture(false))
+        if (names(request, ConfigResource.Type.BROKER)) {
+            context.requireIntendedNode();
+        }
+        return (names(request, ConfigResource.Type.TOPIC) ? directory.syncPatiently() : CompletableFuture.completedFuture(false))
                 .thenApplyAsync(
                         synced -> new ConfigReport(new SyncedTopics(directory, synced), config, request).build(),
                         context.executor());
+    }
+
+    private static boolean names(DescribeConfigsRequestData request, ConfigResource.Type type) {
+        return request.resources().stream().anyMatch(resource -> resource.resourceType() == type.id());
     }
 
     private CompletableFuture<AlterConfigsResponseData> replace(

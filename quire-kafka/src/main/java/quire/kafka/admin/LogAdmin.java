@@ -43,8 +43,13 @@ public record LogAdmin(Directory directory) {
                         ApiKeys.DESCRIBE_LOG_DIRS,
                         DescribeLogDirsRequestData.class,
                         MAX_FRAME_BYTES,
-                        (context, request) -> new LogAdmin(directory.seenBy(context.caller()))
-                                .sizes(request, context.executor(), WAITS_FOR_ARRIVALS)));
+                        this::describe));
+    }
+
+    private CompletableFuture<DescribeLogDirsResponseData> describe(
+            RequestContext context, DescribeLogDirsRequestData request) {
+        context.requireIntendedNode();
+        return new LogAdmin(directory.seenBy(context.caller())).sizes(request, context.executor(), WAITS_FOR_ARRIVALS);
     }
 
     private CompletableFuture<DeleteRecordsResponseData> trim(

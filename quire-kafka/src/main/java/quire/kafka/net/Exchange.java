@@ -110,7 +110,8 @@ public final class Exchange {
                 background,
                 allowance(),
                 connection::isConnected,
-                connection.software);
+                connection.software,
+                connection.standsIn);
     }
 
     /** Whether its client has asked for the versions on this connection, in another version than this. */

@@ -2,10 +2,8 @@ package quire.kafka.net;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -21,9 +19,6 @@ import quire.kafka.screen.ExcessiveRequestException;
  */
 final class Intake {
     private static final RequestHeader BARE_SASL = new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0);
-
-    /** A client would take the answer for that of the node it meant to ask, and so miss that node's groups or data. */
-    private static final Set<ApiKeys> ABOUT_ONE_NODE = EnumSet.of(ApiKeys.LIST_GROUPS, ApiKeys.DESCRIBE_LOG_DIRS);
 
     private final Connection connection;
     private final Inbox inbox;
@@ -54,9 +49,6 @@ final class Intake {
         Route route = findRoute();
         if (inbox.frameBytes() > route.maxFrameBytesFor(connection.visitor.caller())) {
             throw new InvalidRequestException("a request of " + inbox.frameBytes() + " bytes is too large for its API");
-        }
-        if (connection.standsIn && ABOUT_ONE_NODE.contains(route.key())) {
-            throw new InvalidRequestException(route.key() + " was meant for another node");
         }
         return route;
     }
