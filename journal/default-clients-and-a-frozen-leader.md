@@ -26,6 +26,8 @@ left most Java clients waiting 30 s all the same.
 - A hang-up wasn't enough for `rd_kafka_list_groups`, which overlooks one. While the door couldn't reach a live node, it returned 19 of 30 groups as all of them.
   A stand-in now keeps that call waiting, and it reports a partial answer.
 - A stand-in called a question about the node's settings invalid, which no client retries. It hangs up on that too.
+- The door limited an address on each port only, so with five nodes one stranger could take 20,000 of its open files, and with thirty 120,000. An address now has 4,000
+  connections in all (`FrontDoorLimitTest`). The cost is that many clients behind one address need that raised sooner.
 - A fault test whose probes dial one node must ask who answered. Ours credited stand-ins' acknowledgements to the node that was cut off, and called them unreplicated.
 
 **Tests.** `FaultTest.throughAFrontDoor…` freezes each of three nodes, and cuts each off, with and without TLS. Java, librdkafka and kafkajs all wrote again in 3.2 to 4.8 s.

@@ -31,6 +31,10 @@ public record HaproxyConfig(Address base, @Nullable String source, SortedMap<Int
                   timeout check 1500ms
                   default-server inter 1500ms fastinter 100ms downinter 500ms fall 2 rise 2
                   default-server on-marked-down shutdown-sessions send-proxy-v2 init-addr libc,none
+
+                # What each address holds on all ports together, so that more nodes give it no more of the door.
+                backend addresses
+                  stick-table type ipv6 size 100k expire 1m store conn_cur
                 """.formatted(source == null ? "" : "  source " + source + "\n"));
         List<Integer> ids = new ArrayList<>(nodes.keySet());
         nodes.forEach((id, node) -> {
@@ -40,7 +44,8 @@ public record HaproxyConfig(Address base, @Nullable String source, SortedMap<Int
                       bind %s:%d
                       stick-table type ipv6 size 100k expire 1m store conn_cur,conn_rate(10s)
                       tcp-request connection track-sc0 src,ipmask(32,64)
-                      tcp-request connection reject if { sc0_conn_cur gt 2000 } || { sc0_conn_rate gt 2000 }
+                      tcp-request connection track-sc1 src,ipmask(32,64) table addresses
+                      tcp-request connection reject if { sc0_conn_cur gt 2000 } || { sc0_conn_rate gt 2000 } || { sc1_conn_cur gt 4000 }
                       server own %s check port %d%s on-marked-up shutdown-backup-sessions
                     """.formatted(
                     id, base.host(), base.port() + id, node, node.httpPort(), tls ? " check-ssl verify none" : ""));

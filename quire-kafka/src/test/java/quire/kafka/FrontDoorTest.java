@@ -162,7 +162,8 @@ class FrontDoorTest {
         try (var node = new SecureServer(TRUSTED);
                 RawClient misled = loggedIn(node, "operator", OWN_PORT + 1)) {
             node.broker.createTopic("acme.orders", 1);
-            var topic = misled.call(settingsOf(ConfigResource.Type.TOPIC, "acme.orders"), DescribeConfigsResponseData.class);
+            var topic = misled.call(
+                    settingsOf(ConfigResource.Type.TOPIC, "acme.orders"), DescribeConfigsResponseData.class);
             assertThat(topic.results().getFirst().configs()).isNotEmpty();
 
             misled.send(settingsOf(ConfigResource.Type.BROKER, "" + (InMemoryBroker.NODE + 1)));

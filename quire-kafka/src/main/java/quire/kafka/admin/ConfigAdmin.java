@@ -46,7 +46,9 @@ public record ConfigAdmin(Directory directory, KafkaConfig config) {
         if (names(request, ConfigResource.Type.BROKER)) {
             context.requireIntendedNode();
         }
-        return (names(request, ConfigResource.Type.TOPIC) ? directory.syncPatiently() : CompletableFuture.completedFuture(false))
+        return (names(request, ConfigResource.Type.TOPIC)
+                        ? directory.syncPatiently()
+                        : CompletableFuture.completedFuture(false))
                 .thenApplyAsync(
                         synced -> new ConfigReport(new SyncedTopics(directory, synced), config, request).build(),
                         context.executor());

@@ -40,10 +40,7 @@ public record LogAdmin(Directory directory) {
         return List.of(
                 ApiHandler.of(ApiKeys.DELETE_RECORDS, DeleteRecordsRequestData.class, MAX_FRAME_BYTES, this::trim),
                 ApiHandler.of(
-                        ApiKeys.DESCRIBE_LOG_DIRS,
-                        DescribeLogDirsRequestData.class,
-                        MAX_FRAME_BYTES,
-                        this::describe));
+                        ApiKeys.DESCRIBE_LOG_DIRS, DescribeLogDirsRequestData.class, MAX_FRAME_BYTES, this::describe));
     }
 
     private CompletableFuture<DescribeLogDirsResponseData> describe(
