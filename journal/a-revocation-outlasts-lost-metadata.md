@@ -14,13 +14,16 @@ version that it has been told of, so a node that knows no more undoes nothing th
 
 **Tests.** In `OldCatalogTest`: `aLoginThatWasRevokedJustBefore…`, `soDoesOne…` and `nodesThatWereDown…` fail without the fix. `oneThatKnowsNoMore…` guards against its overreaching.
 
-**Found in review.** Three faults of that fix, each with a test in `OldCatalogTest` that failed before:
+**Found in review.** Five faults, each with a test in `OldCatalogTest` that failed before:
 
 - The controller held on to the rows that it had amended. When a node that knew more returned, it wrote them back over whatever had changed
   since, so a login revoked *after* the loss worked again, and a raised retention went down. It now lets go of them once they are committed (`aNodeThatReturnsLate…`).
 - A node whose image was lost, damaged or never brought up to date still vouched for its bookmark, and the others' answers were ignored. The amendments now
   name the image that they complete, and only a whole answer counts for its version (`nodesThatHaveLostTheirCatalogs…`).
 - Nobody was asked if no journal was left to verify. A node whose disk shows the lost history now always is (`aRevocationIsKeptThough…`).
+- A node that died before it answered was asked again and again, and could be registered in the end. Now it must go on calling (`aLateNodeThatDies…`).
+- After a loss that the quorum had accepted, one silent witness kept the era from ever beginning. None of the old metadata's incarnations answered pings, so each controller handed
+  over before its 10 s of waiting were up. None hands over now while an era is due (`aWitnessThatFallsSilent…`).
 
 **Cost.** One small flushed file on each node for a change of tenant or retention, at most three times a second, and one at each start. The image is flushed too. A new field in the era
 and in `Recollection`, and metadata change 53. After an accepted loss, registering takes one more round trip. A node that knows more than all the others did, and returns late, also revokes

@@ -200,6 +200,7 @@ final class ActiveController {
         journalFloors.tick(state.topology());
         auditor.tick();
         rescue.tick();
+        registrar.tick();
         // Nodes must not take a halted controller for one that is up to date.
         if (tick % PING_TICKS == 0 && history.haltedFor().isEmpty()) {
             for (int node : state.topology().nodes().keySet()) {
@@ -208,7 +209,10 @@ final class ActiveController {
         }
         if (history.haltedFor().isEmpty()) {
             policy.tick();
-            reach.review(state.topology(), detector);
+            // Lost metadata names incarnations that are gone, and each successor would wait for the witnesses anew.
+            if (!history.isEraDue()) {
+                reach.review(state.topology(), detector);
+            }
         }
         tick++;
         balanceDue |= tick % BALANCE_TICKS == 0;

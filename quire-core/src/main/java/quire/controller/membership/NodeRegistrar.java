@@ -10,6 +10,7 @@ import quire.controller.history.NodeHello;
 import quire.model.Member;
 import quire.model.Network;
 import quire.model.NodeInfo;
+import quire.model.Ticks;
 import quire.protocol.ControlMessage;
 
 /** The incarnations that have asked to be registered, until the next commit. */
@@ -17,12 +18,16 @@ public final class NodeRegistrar {
     /** The least time for which a node's id is kept from a refused duplicate, however soon replicas are rebuilt. */
     private static final int RESTART_SECONDS = 20;
 
+    private static final int HELLO_LIFE_TICKS = 2 * Ticks.PER_SECOND;
+
     private final long clusterId;
     private final HistoryGuard history;
     private final FailureDetector detector;
     private final DuplicateIdDetector duplicates;
     private final Network network;
     private final Map<Integer, NodeHello> waiting = new TreeMap<>();
+    private final Map<Integer, Long> calledAtTick = new TreeMap<>();
+    private long tick;
 
     public NodeRegistrar(
             long clusterId,
@@ -73,15 +78,21 @@ public final class NodeRegistrar {
 
     public void add(NodeHello hello) {
         waiting.put(hello.member().node(), hello);
+        calledAtTick.put(hello.member().node(), tick);
     }
 
-    /** @param isDue those that aren't go on waiting */
+    public void tick() {
+        tick++;
+    }
+
+    /** @param isDue those that aren't go on waiting, for as long as they go on calling */
     public void decide(PendingCommit pending, Predicate<NodeHello> isDue) {
         waiting.values().removeIf(history::isStranded);
         for (NodeHello hello : waiting.values().stream().filter(isDue).toList()) {
             waiting.remove(hello.member().node());
             register(hello, pending);
         }
+        waiting.keySet().removeIf(node -> tick - calledAtTick.getOrDefault(node, tick) > HELLO_LIFE_TICKS);
         duplicates.record(pending);
         history.keepHeardLogs(pending);
     }

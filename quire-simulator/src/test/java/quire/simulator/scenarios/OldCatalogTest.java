@@ -21,7 +21,9 @@ import quire.model.TenantCommand;
 import quire.model.TenantId;
 import quire.model.Tenants;
 import quire.model.Topic;
+import quire.protocol.ControlMessage;
 import quire.simulator.SimulatedCluster;
+import quire.simulator.SimulatedNetwork;
 import quire.simulator.SimulatedNode;
 import quire.simulator.SimulatedPartition;
 
@@ -275,6 +277,48 @@ class OldCatalogTest {
         cluster.healAndSettle();
 
         assertThat(tenants().login(OLD.name())).isNull();
+    }
+
+    @Test
+    void aWitnessThatFallsSilentHoldsUpTheNewEraOnlyForSeconds() {
+        SimulatedNode witness = cluster.nodes().getLast();
+        var questions = holdQuestionsAfterALoss(witness);
+        witness.start();
+        cluster.runUntil(() -> questions.size() > 0, ofSeconds(20));
+
+        witness.losePower();
+
+        cluster.runUntil(() -> cluster.topology().journals().getFirst().isUnverified(), ofSeconds(20));
+    }
+
+    @Test
+    void aLateNodeThatDiesBeforeItHasAnsweredIsNotAskedForEver() {
+        SimulatedNode late = cluster.nodes().getLast();
+        var questions = holdQuestionsAfterALoss(late);
+        cluster.runFor(ofSeconds(20));
+        late.start();
+        cluster.runUntil(() -> questions.size() > 0, ofSeconds(20));
+
+        late.losePower();
+        cluster.runFor(ofSeconds(30));
+        int asked = questions.size();
+        cluster.runFor(ofSeconds(30));
+
+        assertThat(questions.size()).isEqualTo(asked);
+    }
+
+    /** Starts all nodes but that one. */
+    private SimulatedNetwork.Hold holdQuestionsAfterALoss(SimulatedNode unasked) {
+        cluster.createTopic("kept", 10, Map.of());
+        Runnable rollBack = cluster.backUpControllers();
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD), Map.of()), 100));
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        cluster.nodes().stream().filter(node -> node != unasked).forEach(SimulatedNode::start);
+        return cluster.network()
+                .hold(sent -> sent.to() == unasked.id() && sent.message() instanceof ControlMessage.Recall);
     }
 
     /** With all that their nodes have saved of the metadata. */
