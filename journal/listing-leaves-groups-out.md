@@ -13,13 +13,18 @@ journal's preferred leader, its home, whoever coordinates it (`ListingShares`). 
 however slow it is and whatever restarts or is handed over meanwhile. While the home is down, clients aren't told of it, and the coordinator stands in.
 
 When the home returns, or another node becomes the home, neither side knows which of them a client is asking. For a minute both refuse a caller that has groups there.
+A node that sees a shard for the first time takes its coordinator to have listed it so far. At first only the home did, and a stand-in for the very first groups was never in doubt.
+
+There may be no stand-in at all, as when a cluster starts or two of a journal's nodes are down. A client was then told of the first nodes only, and they answered it without the others' groups
+as soon as those were back. So a node also remembers whom it has left out when it named the nodes (`Omissions`), and is in doubt about their shards for a minute.
+A starting node no longer doubts because of the handovers of its last stop, which had a whole cluster refuse for a minute after every clean restart. It still does if a client came before all the nodes had.
 
 librdkafka's older call, `rd_kafka_list_groups`, keeps only the outcome of the last answer, so it can overlook a refusal. It does notice an answer that
 is missing, so it is left waiting instead. It overlooks a broken connection too: when a node was killed, the others' confirmations waited for the failover,
 and their late answers hid the break. So a node now looks again if its share has changed by the time that it would answer. That wasn't enough: five such listers still missed groups twice at one of two kills.
 Any later answer hides the break, also one to the call's DescribeGroups, and its node can't know that the listing began before the death.
 
-**Tests.** `GroupListingTest` and `FrontEndCallTest`. The differential test now fails on a group that two nodes list.
+**Tests.** `GroupListingTest`, `OmissionsTest` and `FrontEndCallTest`. The differential test now fails on a group that two nodes list.
 
 With real Java, librdkafka 2.0.2 and kafkajs clients listing throughout a drain, a kill, a restart and a freeze on six nodes, no other listing missed or repeated a group.
 
@@ -34,7 +39,8 @@ others answer without it. A client that learnt of the nodes while that one was d
 misses the group. The same goes for a listing that began before a group's home changed. The minute only decides how long we refuse rather than risk that. Without it we would have to refuse for
 ever, repeat groups for ever, or go on naming dead nodes to clients and list nothing while one is down.
 
-Within the minute, a client that doesn't know the home can still miss a group if two stand-ins take turns during its listing and the first restarts.
+The doubt is kept in memory. So within the minute, such a client can still miss a group if the stand-in or the old home restarts, and so does any node that told it of the nodes without the home. Stock clients ask for the nodes
+as a listing begins, so it takes a restart during their call. Having every node that starts doubt every shard would refuse all tenants at each restart.
 
 A stand-in can't know whether the home answered just before it stopped, so a group can then be shown twice. Refusing for a minute after every failure would end that. We chose to list.
 

@@ -22,6 +22,7 @@ import quire.groups.limits.GroupStats;
 import quire.kafka.ApiHandler;
 import quire.kafka.FrontDoor;
 import quire.kafka.Progress;
+import quire.kafka.cluster.Omissions;
 import quire.kafka.screen.MemberTables;
 import quire.model.ByteReader;
 
@@ -32,6 +33,7 @@ public final class Groups implements AutoCloseable {
 
     private final GroupMemory memory;
     private final Coordinator coordinator;
+    private final Omissions omissions;
     private final List<ApiHandler> handlers;
 
     private Groups(
@@ -44,6 +46,7 @@ public final class Groups implements AutoCloseable {
         memory = new GroupMemory(
                 broker.cluster().catalog().tenants(), memoryBytes, () -> Shards.nodesStoodInFor(broker));
         coordinator = new Coordinator(broker, memory, expiryCheckInterval);
+        omissions = new Omissions(nanoClock);
         var listings = new ShardListings(broker, coordinator);
         var lostOffsets = new LostOffsets(broker, coordinator.worker());
         broker.answerWith(question -> CompletableFuture.completedFuture(new ByteReader(question))
@@ -59,7 +62,7 @@ public final class Groups implements AutoCloseable {
                         new MembershipApis(broker, coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
-                                        new CompleteListing(broker, listings, nanoClock),
+                                        new CompleteListing(broker, listings, omissions, nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)
@@ -89,6 +92,11 @@ public final class Groups implements AutoCloseable {
 
     public List<ApiHandler> handlers() {
         return handlers;
+    }
+
+    /** For the server to fill, since listings of groups go by it. */
+    public Omissions omissions() {
+        return omissions;
     }
 
     public Progress progress() {

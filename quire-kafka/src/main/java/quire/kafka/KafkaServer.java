@@ -13,6 +13,7 @@ import quire.kafka.admin.TopicAdmin;
 import quire.kafka.auth.Lobby;
 import quire.kafka.auth.Policy;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Omissions;
 import quire.kafka.fetch.FetchApi;
 import quire.kafka.net.ClientPort;
 import quire.kafka.net.Loop;
@@ -43,6 +44,17 @@ public final class KafkaServer implements AutoCloseable {
         this.fetch = fetch;
     }
 
+    /** For a server that lists no groups. */
+    public static KafkaServer start(
+            KafkaConfig config,
+            Broker broker,
+            Supplier<QuorumView> quorum,
+            List<ApiHandler> extraHandlers,
+            @Nullable Tls tls)
+            throws IOException {
+        return start(config, broker, quorum, extraHandlers, new Omissions(System::nanoTime), tls);
+    }
+
     /**
      * @param quorum called on an event loop, so it must not block
      * @param tls null to serve everybody, in the clear and without a login
@@ -53,10 +65,11 @@ public final class KafkaServer implements AutoCloseable {
             Broker broker,
             Supplier<QuorumView> quorum,
             List<ApiHandler> extraHandlers,
+            Omissions omissions,
             @Nullable Tls tls)
             throws IOException {
         ClientPort port = new ClientPort(config, broker);
-        Directory directory = new Directory(broker, config.frontDoor());
+        Directory directory = new Directory(broker, config.frontDoor(), omissions);
         Accounts accounts = new Accounts(broker, port.loops().getFirst().background());
         TopicAdmin topics = new TopicAdmin(directory, config);
         FetchApi fetch = new FetchApi(directory, port.loops(), config.limits().memoryBytes());

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quire.broker.ServingState;
 import quire.groups.api.CompleteListing;
 import quire.groups.api.ListingShares;
 import quire.groups.coordinator.Shards;
@@ -150,6 +151,68 @@ class GroupListingTest {
         assertThat(listed()).isEmpty();
     }
 
+    /** The first groups came while their home was down, so its return is the first change that this node sees. */
+    @Test
+    void soIsOneThatHadNoReasonToLookBeforeThat() {
+        standIn();
+        setOtherNode(NodeInfo.Liveness.LIVE);
+        groups.restart();
+        groups.committedOffset();
+
+        assertRefused();
+    }
+
+    /** As when a cluster starts. Nobody stood in, and the client asks only the nodes that it was told of. */
+    @Test
+    void aNodeThatHasLeftAHomeOutOfTheNodesIsInDoubtOnceThatIsBack() {
+        giveShardToOtherNodeLongAgo();
+        setOtherNode(NodeInfo.Liveness.FENCED);
+        broker.setLeader(groups.journal(), JournalRow.NOBODY);
+        groups.omissions().note(broker.cluster().topology(), List.of(self()));
+        setOtherNode(NodeInfo.Liveness.LIVE);
+        broker.setLeader(groups.journal(), GroupsFixture.OTHER_NODE);
+
+        assertCompleteOrRefused();
+
+        groups.skipped = groups.skipped.plus(ListingShares.CLIENT_TIMEOUT);
+        assertThat(listed()).isEmpty();
+    }
+
+    @Test
+    void aStartingNodeIsNotInDoubtForTheHandoversOfItsLastStop() {
+        groups.commit(5);
+        broker.setStanding(ServingState.STARTING);
+        groups.restart();
+        broker.change(new Change.PutNode(self().with(NodeInfo.Liveness.STOPPING)));
+        groups.loseLeadership();
+        broker.setLeader(groups.journal(), JournalRow.NOBODY);
+        broker.change(new Change.PutNode(self().with(NodeInfo.Liveness.LIVE)));
+        broker.setStanding(ServingState.SERVING);
+        groups.regainLeadership();
+
+        assertThat(listed()).containsExactly(GROUP);
+    }
+
+    /** The new home answered before it got the shard, and the old one is asked over a minute later. */
+    @Test
+    @ExpectedToFail
+    void aListingThatTakesOverAMinuteIsCompleteThoughAShardGetsANewHome() {
+        giveShardToOtherNodeLongAgo();
+
+        assertCompleteOrRefused();
+    }
+
+    @Test
+    @ExpectedToFail
+    void aStandInThatRestartsIsStillInDoubt() {
+        standIn();
+        setOtherNode(NodeInfo.Liveness.LIVE);
+        groups.loseLeadership();
+        groups.restart();
+
+        assertCompleteOrRefused();
+    }
+
     /** It learnt of the nodes while the other was down. This node can't tell it from one that asks both. */
     @Test
     @ExpectedToFail
@@ -160,9 +223,7 @@ class GroupListingTest {
         new GroupRequests(other).awaitAllShards();
         groups.skipped = groups.skipped.plus(ListingShares.CLIENT_TIMEOUT);
 
-        var answer =
-                eventually(() -> tryList().join(), it -> it.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
-        assertThat(answer).matches(it -> it.errorCode() != 0 || !it.groups().isEmpty());
+        assertCompleteOrRefused();
     }
 
     /** Only refusing such clients for a minute after every failure would end this. */
@@ -312,6 +373,12 @@ class GroupListingTest {
         groups.commit(GroupsFixture.commitRequest(TOPIC, 1, 1).setGroupId(neighbour), 9);
 
         assertThat(listed()).containsExactly(neighbour);
+    }
+
+    private void assertCompleteOrRefused() {
+        var answer =
+                eventually(() -> tryList().join(), it -> it.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+        assertThat(answer).matches(it -> it.errorCode() != 0 || !it.groups().isEmpty());
     }
 
     private void assertRefused() {

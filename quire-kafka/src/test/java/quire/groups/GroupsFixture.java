@@ -34,6 +34,7 @@ import quire.kafka.ApiHandler;
 import quire.kafka.InMemoryBroker;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
+import quire.kafka.cluster.Omissions;
 import quire.kafka.quota.Accounts;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Change;
@@ -87,6 +88,10 @@ final class GroupsFixture implements AutoCloseable {
         groups.close();
         groups = Groups.start(
                 broker, Groups.EXPIRY_CHECK_INTERVAL, Groups.MEMORY_BYTES, () -> System.nanoTime() + skipped.toNanos());
+    }
+
+    Omissions omissions() {
+        return groups.omissions();
     }
 
     GroupStats stats() {

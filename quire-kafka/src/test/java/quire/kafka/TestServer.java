@@ -17,6 +17,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
 import quire.kafka.KafkaConfig.Limits;
 import quire.kafka.KafkaConfig.Loops;
 import quire.kafka.KafkaConfig.NewTopics;
+import quire.kafka.cluster.Omissions;
 
 /** The real front end on a free port, before an {@link InMemoryBroker}. */
 final class TestServer implements AutoCloseable {
@@ -27,6 +28,7 @@ final class TestServer implements AutoCloseable {
 
     final int port = freePort();
     final InMemoryBroker broker = new InMemoryBroker(port);
+    final Omissions omissions = new Omissions(() -> 0);
     final KafkaServer server;
 
     TestServer() {
@@ -60,6 +62,7 @@ final class TestServer implements AutoCloseable {
                     broker,
                     () -> new QuorumView(1, 4, 17, Map.of(1, 17L)),
                     List.of(handlers),
+                    omissions,
                     null);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

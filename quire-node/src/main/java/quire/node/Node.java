@@ -76,7 +76,8 @@ public final class Node implements NodeView {
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
         this.groups = Groups.start(host.broker(), config.frontDoor());
         // Registering comes last, since other nodes then send clients here.
-        this.kafka = KafkaServer.start(kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), tls);
+        this.kafka = KafkaServer.start(
+                kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), groups.omissions(), tls);
         this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
         this.usageCopies = new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis);
         this.http = new HttpServer(

@@ -19,6 +19,7 @@ import quire.groups.coordinator.Futures;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.Omissions;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;
@@ -49,11 +50,11 @@ public final class CompleteListing {
 
     private record Part(int coordinator, boolean isInDoubt) {}
 
-    public CompleteListing(Broker broker, ShardListings listings, LongSupplier nanoClock) {
+    public CompleteListing(Broker broker, ShardListings listings, Omissions omissions, LongSupplier nanoClock) {
         this.broker = broker;
         this.directory = new Directory(broker);
         this.listings = listings;
-        this.shares = ListingShares.watch(broker, nanoClock);
+        this.shares = ListingShares.watch(broker, omissions, nanoClock);
         this.nanoClock = nanoClock;
     }
 

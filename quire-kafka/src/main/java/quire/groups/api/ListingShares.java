@@ -5,7 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import quire.broker.Broker;
+import quire.broker.ServingState;
 import quire.kafka.InternalTopics;
+import quire.kafka.cluster.Omissions;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;
@@ -17,7 +19,8 @@ import quire.model.Topology;
  * that asks it is complete or refused, however long it takes and whatever fails meanwhile.
  *
  * <p>Clients aren't told of a node that is down, so the coordinator then stands in. No node can tell whether a client has
- * heard of the home's return, or of a new home, so for a while both sides are in doubt.
+ * heard of the home's return, or of a new home, so for a while both sides are in doubt. So is a node that has itself
+ * left the lister out of the nodes that it named, since there may have been no stand-in.
  */
 public final class ListingShares implements Broker.Listener {
     /** How long Kafka's clients go on with one call, unless told otherwise. */
@@ -31,17 +34,20 @@ public final class ListingShares implements Broker.Listener {
     }
 
     private final Broker broker;
+    private final Omissions omissions;
     private final LongSupplier nanoClock;
     private final Map<Integer, Integer> listerByJournal = new HashMap<>();
     private final Map<Integer, Long> changeNanosByJournal = new HashMap<>();
+    private boolean hasServed;
 
-    private ListingShares(Broker broker, LongSupplier nanoClock) {
+    private ListingShares(Broker broker, Omissions omissions, LongSupplier nanoClock) {
         this.broker = broker;
+        this.omissions = omissions;
         this.nanoClock = nanoClock;
     }
 
-    public static ListingShares watch(Broker broker, LongSupplier nanoClock) {
-        var shares = new ListingShares(broker, nanoClock);
+    public static ListingShares watch(Broker broker, Omissions omissions, LongSupplier nanoClock) {
+        var shares = new ListingShares(broker, omissions, nanoClock);
         broker.listen(shares);
         shares.topologyChanged();
         return shares;
@@ -49,6 +55,12 @@ public final class ListingShares implements Broker.Listener {
 
     @Override
     public synchronized void topologyChanged() {
+        hasServed |= broker.servingState() != ServingState.STARTING;
+        if (!hasServed) {
+            // It is catching up on handovers that are over, such as those of a whole cluster's stop.
+            listerByJournal.clear();
+            changeNanosByJournal.clear();
+        }
         Topic shards = broker.cluster().catalog().topic(InternalTopics.GROUPS);
         Topology topology = broker.cluster().topology();
         for (int shard = 0; shards != null && shard < shards.partitionCount(); shard++) {
@@ -63,9 +75,9 @@ public final class ListingShares implements Broker.Listener {
             return;
         }
         boolean isHome = row.preferredLeader() == self;
-        // A home that has just started finds the node that stood in for it still leading.
-        int before = listerByJournal.getOrDefault(row.id(), isHome ? row.leader() : lister);
-        if (before != lister && before != JournalRow.NOBODY && (before == self || (lister == self && isHome))) {
+        // At first sight of a home that has just returned, the node that stood in for it is still leading.
+        int before = listerByJournal.getOrDefault(row.id(), isLive(row.leader(), topology) ? row.leader() : lister);
+        if (before != lister && (before == self || (lister == self && isHome))) {
             changeNanosByJournal.put(row.id(), nanoClock.getAsLong());
         }
         listerByJournal.put(row.id(), lister);
@@ -74,7 +86,8 @@ public final class ListingShares implements Broker.Listener {
     /** @param askedNanos when the request arrived, since waiting settles nothing about what its client knew */
     synchronized Share of(JournalRow row, Topology topology, long askedNanos) {
         int self = broker.nodeId();
-        boolean isLister = listerOf(row, topology) == self;
+        int lister = listerOf(row, topology);
+        boolean isLister = lister == self;
         boolean isHome = row.preferredLeader() == self;
         if (isLister && !isHome) {
             return Share.OURS;
@@ -83,13 +96,19 @@ public final class ListingShares implements Broker.Listener {
                 && askedNanos - changeNanos < CLIENT_TIMEOUT.toNanos()) {
             return Share.IN_DOUBT;
         }
-        return isLister ? Share.OURS : isHome ? Share.IN_DOUBT : Share.ANOTHERS;
+        if (isLister) {
+            return Share.OURS;
+        }
+        return isHome || omissions.wasOmittedWithin(lister, CLIENT_TIMEOUT, askedNanos)
+                ? Share.IN_DOUBT
+                : Share.ANOTHERS;
     }
 
     private static int listerOf(JournalRow row, Topology topology) {
-        return topology.node(row.preferredLeader()) instanceof NodeInfo home
-                        && home.liveness() == NodeInfo.Liveness.LIVE
-                ? home.id()
-                : row.leader();
+        return isLive(row.preferredLeader(), topology) ? row.preferredLeader() : row.leader();
+    }
+
+    private static boolean isLive(int node, Topology topology) {
+        return topology.node(node) instanceof NodeInfo info && info.liveness() == NodeInfo.Liveness.LIVE;
     }
 }

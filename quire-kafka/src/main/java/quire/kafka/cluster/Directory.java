@@ -45,6 +45,7 @@ public final class Directory {
 
     private final Broker broker;
     private final FrontDoor frontDoor;
+    private final Omissions omissions;
     private final SharedSync sync;
     private final Arrivals arrivals;
     private final Caller caller;
@@ -60,13 +61,24 @@ public final class Directory {
     }
 
     public Directory(Broker broker, FrontDoor frontDoor) {
-        this(broker, frontDoor, new SharedSync(broker), new Arrivals(), Caller.ANYONE);
+        this(broker, frontDoor, new Omissions(System::nanoTime));
+    }
+
+    public Directory(Broker broker, FrontDoor frontDoor, Omissions omissions) {
+        this(broker, frontDoor, omissions, new SharedSync(broker), new Arrivals(), Caller.ANYONE);
         broker.listen(arrivals);
     }
 
-    private Directory(Broker broker, FrontDoor frontDoor, SharedSync sync, Arrivals arrivals, Caller caller) {
+    private Directory(
+            Broker broker,
+            FrontDoor frontDoor,
+            Omissions omissions,
+            SharedSync sync,
+            Arrivals arrivals,
+            Caller caller) {
         this.broker = broker;
         this.frontDoor = frontDoor;
+        this.omissions = omissions;
         this.sync = sync;
         this.arrivals = arrivals;
         this.caller = caller;
@@ -74,7 +86,7 @@ public final class Directory {
 
     /** A view that has no topics but the caller's. */
     public Directory seenBy(Caller viewer) {
-        return viewer == caller ? this : new Directory(broker, frontDoor, sync, arrivals, viewer);
+        return viewer == caller ? this : new Directory(broker, frontDoor, omissions, sync, arrivals, viewer);
     }
 
     public Caller caller() {
@@ -90,6 +102,10 @@ public final class Directory {
 
     public Broker broker() {
         return broker;
+    }
+
+    public Omissions omissions() {
+        return omissions;
     }
 
     public Catalog catalog() {

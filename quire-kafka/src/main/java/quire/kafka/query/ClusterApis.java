@@ -79,6 +79,7 @@ public record ClusterApis(Directory directory, Supplier<QuorumView> quorum) {
             return response.setErrorCode(error.code())
                     .setErrorMessage("Quire's controllers are reached through its brokers.");
         }
+        directory.omissions().note(topology, advertised(topology));
         for (NodeInfo node : topology.nodes().values()) {
             if (node.isRunning() || request.includeFencedBrokers()) {
                 response.brokers()

@@ -47,6 +47,7 @@ final class MetadataReply {
         topology = routing.topology();
         routes = routing.routes();
         List<NodeInfo> nodes = ClusterApis.advertised(topology);
+        directory.omissions().note(topology, nodes);
         response.setClusterId(directory.clusterId()).setControllerId(ClusterApis.adminNode(directory, nodes));
         for (NodeInfo node : nodes) {
             response.brokers()

@@ -1,0 +1,31 @@
+package quire.kafka.cluster;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+import quire.model.NodeInfo;
+import quire.model.Topology;
+
+/** When this node last told a client of the nodes without each one. That client may ask only the others. Any thread may call it. */
+public final class Omissions {
+    private final Map<Integer, Long> nanosByNode = new ConcurrentHashMap<>();
+    private final LongSupplier nanoClock;
+
+    public Omissions(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    public void note(Topology topology, Collection<NodeInfo> named) {
+        if (named.size() < topology.nodes().size()) {
+            topology.nodes().values().stream()
+                    .filter(node -> named.stream().noneMatch(each -> each.id() == node.id()))
+                    .forEach(node -> nanosByNode.put(node.id(), nanoClock.getAsLong()));
+        }
+    }
+
+    public boolean wasOmittedWithin(int node, Duration time, long beforeNanos) {
+        return nanosByNode.get(node) instanceof Long nanos && beforeNanos - nanos < time.toNanos();
+    }
+}
