@@ -15,7 +15,8 @@ An epoch of 0 counts as none, since no leader has it.
 
 **Fixed, for groups that commit no epoch.** Such a commit is stored with the last loss of its partition's journal in the epoch's place, as a number below -1 that clients
 never see (`LossMarks`). One from before the loss is lowered in the same way, or gets an epoch for Java's client to ask about. A running member would overwrite it with its old
-position, so its commit is refused with `ILLEGAL_GENERATION` until it has rejoined. Real librdkafka 2.0.2, eager and cooperative, and kafkajs then read every new message.
+position, so its commit is refused with `ILLEGAL_GENERATION` until it has rejoined. On real nodes, librdkafka 2.0.2 (eager, cooperative or restarted), kafkajs, and Java from such a commit had
+each read 20 of 70 new messages, and now read all 70 (`LostOffsetsTest` has the same cases).
 
 **Cost.** Nothing until a loss is accepted. Then one refused commit and one rebalance for each such group that reads the journal, and new messages that may be read twice. Commits without an epoch
 can now read back lower too, also one made after the loss at a coordinator that hadn't heard of it yet. A client that doesn't rejoin on that error has its commits refused until its next rebalance.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Broker;
 import quire.groups.api.CompleteListing;
 import quire.kafka.InMemoryBroker;
@@ -162,6 +163,16 @@ class LostOffsetsTest {
         node.broker.change(new Change.PutJournal(another.withLossAccepted()));
 
         assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail("A journal's row has only the epoch of its last loss")
+    void aCommitWithoutAnEpochGoesBackToTheFirstOfTwoLosses() {
+        commit(5, -1);
+        goOnFromTwoMessages(node);
+        goOnFromTwoMessages(node);
+
+        assertThat(resumesAt()).isEqualTo(2);
     }
 
     private JoinGroupResponseData join(String memberId) {
