@@ -85,7 +85,8 @@ final class Inspector {
         if (!node.hasBadDisk() || process == null) {
             return !node.hasBadDisk();
         }
-        boolean whole = true;
+        // A node with no replica has nothing else to show that it has yet to read its disk.
+        boolean whole = process.store.withheldFor().isEmpty();
         for (JournalRow row : cluster.topology().journals()) {
             Replica replica = process.store.existing(row.id());
             if (row.replicas().contains(node.id())) {
