@@ -29,6 +29,8 @@ left most Java clients waiting 30 s all the same.
 - The door limited an address on each port only, so with five nodes one stranger could take 20,000 of its open files, and with thirty 120,000. An address now has 4,000
   connections in all (`FrontDoorLimitTest`). The cost is that many clients behind one address need that raised sooner.
 - A fault test whose probes dial one node must ask who answered. Ours credited stand-ins' acknowledgements to the node that was cut off, and called them unreplicated.
+  They also saw a port's leader epochs fall, which we couldn't repeat. Two nodes answer at one port in turn, and the second may lag. One connection has one node, which builds
+  its Metadata answers one at a time.
 
 **Tests.** `FaultTest.throughAFrontDoor…` freezes each of three nodes, and cuts each off, with and without TLS. Java, librdkafka and kafkajs all wrote again in 3.2 to 4.8 s.
 `FrontDoorTest` has the forged headers, the guesser and the stand-in, and `LocalFrontDoorTest` the command and the audit log.

@@ -24,6 +24,7 @@ from Kafka (`REUSED_SEQUENCES`). The checksum has 32 bits.
 - A retry whose messages had moved by different times was no copy. kafkajs sends one if the application gives a timestamp to only some messages, and it was stored twice. Any other
   client's was refused for good. Replicas have only a batch's header at hand when they note it, so the leader now reads the original, and compares keys, values and headers (`Messages`).
   That costs a short search for each batch of several messages that has a stored one's sequences and another checksum. Compressed ones aren't compared: a tenant could keep the engine inflating.
+  Nor can one be whose original has been deleted. kafkajs's is then stored again, since confirming it unread could drop other messages.
 - Any client of version 7 with no software name and a leader epoch of 0 was taken for kafkajs, so a retry that it had batched anew was stored twice. One that greets in another version than 2,
   or leaves the largest timestamp unset, no longer is. No sign proves that a client *is* kafkajs: it greets only one node, and applications choose its client id.
 

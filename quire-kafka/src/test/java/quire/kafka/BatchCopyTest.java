@@ -47,6 +47,15 @@ class BatchCopyTest {
         assertThat(isToldFromOtherMessages("gzip")).isTrue();
     }
 
+    @Test
+    @ExpectedToFail("Only its fingerprint is left, which covers each record's distance from the first timestamp")
+    void soIsOneWhoseOriginalHasBeenDeleted() {
+        long fingerprint = Batches.fingerprint(batch("none", "paid", NOW - 5000, NOW));
+
+        assertThat(Batches.isCopyOf(batch("none", "paid", NOW - 5000, NOW + 300), fingerprint))
+                .isTrue();
+    }
+
     /** A time that is further from the first takes more bytes. */
     private static boolean isToldFromOtherMessages(String codec) {
         OptionalInt original = Messages.checksum(batch(codec, "paid", NOW - 5, NOW));
