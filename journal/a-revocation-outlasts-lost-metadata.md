@@ -25,6 +25,9 @@ version that it has been told of, so a node that knows no more undoes nothing th
 - After a loss that the quorum had accepted, one silent witness kept the era from ever beginning. None of the old metadata's incarnations answered pings, so each controller handed
   over before its 10 s of waiting were up. None hands over now while an era is due (`aWitnessThatFallsSilent…`).
 
+A second review found that versions of different eras were compared. A node that was away through two losses could hide a revocation that others knew, or have its own hidden.
+The era now records a whole bookmark, and an answer from an earlier era is always taken, so such a node revokes newer passwords too (`aNodeThatWasAwayThroughTwoLosses…`, `norDoTheySpeakForIt`).
+
 **Cost.** One small flushed file on each node for a change of tenant or retention, at most three times a second, and one at each start. The image is flushed too. A new field in the era
 and in `Recollection`, and metadata change 53. After an accepted loss, registering takes one more round trip. A node that knows more than all the others did, and returns late, also revokes
 passwords given since the loss.

@@ -251,7 +251,7 @@ final class ActiveController {
             if (rescue.hasHeard(history.objections())) {
                 // Once the era has begun, no node objects any more, so a successor would never ask for the rest.
                 if (rescue.fitsOneCommit()) {
-                    history.beginEra(pending, rescue.recalledVersion());
+                    history.beginEra(pending, rescue.recalled());
                 } else if (!history.hasBegunTenure()) {
                     pending.add(history.beginTenure());
                 }

@@ -10,6 +10,11 @@ public record Bookmark(int era, long tenure, long version) {
     /** Before the first commit, and so part of every history. */
     public static final Bookmark NONE = new Bookmark(0, 0, 0);
 
+    /** A later era uses versions again, so they only order the states of one. */
+    public boolean isAfter(Bookmark other) {
+        return era != other.era ? era > other.era : version > other.version;
+    }
+
     public ByteWriter write(ByteWriter out) {
         return out.int32(era).int64(tenure).int64(version);
     }

@@ -9,8 +9,8 @@ public sealed interface Change {
 
     record BeginEra(Lineage.Era era) implements Change {}
 
-    /** See {@link Lineage.Era#recalledVersion}. */
-    record Recalled(long version) implements Change {}
+    /** See {@link Lineage.Era#recalled}. */
+    record Recalled(Bookmark upTo) implements Change {}
 
     record PutNode(NodeInfo node) implements Change {}
 
@@ -109,7 +109,11 @@ public sealed interface Change {
                     PutForgotten.class,
                     (m, out) -> out.struct(m.owner(), ForgottenTopics.Owner::write),
                     in -> new PutForgotten(in.struct(ForgottenTopics.Owner::read)))
-            .add(53, Recalled.class, (m, out) -> out.int64(m.version()), in -> new Recalled(in.int64()))
+            .add(
+                    53,
+                    Recalled.class,
+                    (m, out) -> out.struct(m.upTo(), Bookmark::write),
+                    in -> new Recalled(in.struct(Bookmark::read)))
             .add(
                     30,
                     ForgetDeletedNames.class,

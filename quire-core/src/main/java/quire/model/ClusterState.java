@@ -122,7 +122,7 @@ public final class ClusterState {
                     // So many that the count is above any that the lost history reached.
                     catalog.countDeletions(era.number());
                 }
-                case Change.Recalled(long recalled) -> lineage = lineage.withRecalled(recalled);
+                case Change.Recalled(Bookmark recalled) -> lineage = lineage.withRecalled(recalled);
                 case Change.PutTopic(Topic topic) -> {
                     observer.topicChanged(catalog.put(topic), topic);
                     catalog.skipNumbersBelow(topic.lastNumber() + 1);

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param givenUp those that they had left out before, which only forgotten topics can have
  */
 public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Skip> givenUp) {
-    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of(), 0), List.of(), List.of(), List.of());
+    static final Lineage EMPTY = new Lineage(new Era(0, 0, List.of(), Bookmark.NONE), List.of(), List.of(), List.of());
     private static final int TENURES_KEPT = 256;
 
     /**
@@ -21,18 +21,18 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
      * @param number 0 if none ever has. Otherwise it is above every earlier era and epoch, and epochs go on from it.
      * @param term the quorum's when it began, or the one that it was then to skip to
      * @param forkedJournals those that had already gone on without the nodes that knew the lost history
-     * @param recalledVersion the latest of the lost history whose revoked logins and longer retentions have been kept
+     * @param recalled the latest state of the lost history whose revoked logins and longer retentions have been kept
      */
-    public record Era(int number, long term, List<Integer> forkedJournals, long recalledVersion) {
+    public record Era(int number, long term, List<Integer> forkedJournals, Bookmark recalled) {
         void write(ByteWriter out) {
             out.int32(number)
                     .int64(term)
                     .list(forkedJournals, (journal, o) -> o.int32(journal))
-                    .int64(recalledVersion);
+                    .struct(recalled, Bookmark::write);
         }
 
         static Era read(ByteReader in) {
-            return new Era(in.int32(), in.int64(), in.list(ByteReader::int32), in.int64());
+            return new Era(in.int32(), in.int64(), in.list(ByteReader::int32), in.struct(Bookmark::read));
         }
     }
 
@@ -110,8 +110,8 @@ public record Lineage(Era era, List<Tenure> tenures, List<Skip> skipped, List<Sk
         return new Lineage(next, tenures, List.of(), everSkipped());
     }
 
-    Lineage withRecalled(long version) {
-        return new Lineage(new Era(era.number(), era.term(), era.forkedJournals(), version), tenures, skipped, givenUp);
+    Lineage withRecalled(Bookmark upTo) {
+        return new Lineage(new Era(era.number(), era.term(), era.forkedJournals(), upTo), tenures, skipped, givenUp);
     }
 
     List<Skip> everSkipped() {

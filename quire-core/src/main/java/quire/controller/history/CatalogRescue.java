@@ -58,7 +58,7 @@ public final class CatalogRescue {
     private final Map<Long, ForgottenTopics.Owner> owners = new TreeMap<>();
     private List<byte[]> digests = List.of();
     private int ticksWaited;
-    private long recalledVersion;
+    private Bookmark recalled = Bookmark.NONE;
 
     public CatalogRescue(ClusterState state, Network network) {
         this.state = state;
@@ -138,16 +138,17 @@ public final class CatalogRescue {
 
     private void takeFrom(ControlMessage.Recollection answer, boolean isEraDue) {
         boolean isOfTheLostHistory = !state.includes(answer.upTo());
-        // Since the era began, an operator may have changed these rows again, so nothing is taken from the same version
-        // twice.
+        // An operator may have changed these rows again since the era began, so no version is taken from twice.
         Lineage.Era era = state.lineage().era();
+        Bookmark known = recalled.isAfter(era.recalled()) ? recalled : era.recalled();
+        // A node that was away through an earlier loss too knows a history that the others' versions don't cover.
         boolean isNews = isOfTheLostHistory
                 && answer.upTo().era() < era.number()
-                && answer.upTo().version() > Math.max(recalledVersion, era.recalledVersion());
+                && (answer.upTo().isAfter(known) || answer.upTo().era() < known.era());
         if (isEraDue || isNews) {
             CatalogImage.Rows rows = answer.rows();
-            if (isOfTheLostHistory && answer.isWhole()) {
-                recalledVersion = Math.max(recalledVersion, answer.upTo().version());
+            if (isOfTheLostHistory && answer.isWhole() && answer.upTo().isAfter(recalled)) {
+                recalled = answer.upTo();
             }
             rows.topics().forEach(this::takeFrom);
             // The default cap first, since the others are compared with it.
@@ -250,8 +251,8 @@ public final class CatalogRescue {
         return tenant.quotas().getOrDefault(Quota.RETENTION_MS, fallback);
     }
 
-    public long recalledVersion() {
-        return recalledVersion;
+    public Bookmark recalled() {
+        return recalled;
     }
 
     /** Whether the next {@link #amend} leaves nothing over. */
@@ -268,14 +269,14 @@ public final class CatalogRescue {
     /** The same once the era has begun. Returns whether there was anything, since nothing else may be decided until then. */
     public boolean amendLate(PendingCommit pending) {
         asked.clear();
-        boolean isRecorded = recalledVersion <= state.lineage().era().recalledVersion();
+        boolean isRecorded = !recalled.isAfter(state.lineage().era().recalled());
         // This also lets go of the rows that are committed, or a later answer would put them back over newer ones.
         if (left().isEmpty() && isRecorded) {
-            recalledVersion = 0;
+            recalled = Bookmark.NONE;
             return false;
         }
         if (!isRecorded && fitsOneCommit()) {
-            pending.add(new Change.Recalled(recalledVersion));
+            pending.add(new Change.Recalled(recalled));
         }
         amend(pending);
         return true;

@@ -12,6 +12,7 @@ import org.slf4j.LoggerFactory;
 import quire.controller.commit.PendingCommit;
 import quire.controller.commit.Quorum;
 import quire.model.Address;
+import quire.model.Bookmark;
 import quire.model.Change;
 import quire.model.ClusterState;
 import quire.model.JournalRow;
@@ -138,7 +139,7 @@ public final class HistoryGuard {
     }
 
     /** Who runs, leads and is in sync is out of date, so every node registers again and every journal compares its logs. */
-    public void beginEra(PendingCommit pending, long recalledVersion) {
+    public void beginEra(PendingCommit pending, Bookmark recalled) {
         int era = floors.eraAbove(IntStream.concat(
                         pending.journals().stream().mapToInt(JournalRow::epoch),
                         histories().mapToInt(NodeHistory::highestEpoch))
@@ -153,8 +154,8 @@ public final class HistoryGuard {
                 state.version(),
                 era);
         pending.add(beginTenure());
-        pending.add(new Change.BeginEra(new Lineage.Era(
-                era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked, recalledVersion)));
+        pending.add(new Change.BeginEra(
+                new Lineage.Era(era, hasQuorumAcceptedLoss() ? term : floors.termAbove(term), forked, recalled)));
         pending.add(new Change.PutAudit(new PieceAudit(state.version() + 1, true)));
         for (JournalRow row : pending.journals()) {
             // Whoever is left out of a forked journal's set copies it afresh.

@@ -279,6 +279,59 @@ class OldCatalogTest {
         assertThat(tenants().login(OLD.name())).isNull();
     }
 
+    /** Versions are used again after a loss, so its high one says nothing of the second lost history. */
+    @Test
+    void aNodeThatWasAwayThroughTwoLossesDoesNotSpeakForThoseThatKnewTheSecond() {
+        loseTheLastNodesMetadata(100);
+        Runnable rollBack = backUpControllersNodesWhole();
+        order(new TenantCommand.Revoke(SPARE.name()));
+        loseMetadata(rollBack, 0, 1, 2, 4);
+
+        cluster.healAndSettle();
+
+        assertThat(requireNonNull(tenants().named("acme")).logins()).isEmpty();
+    }
+
+    @Test
+    void norDoTheySpeakForIt() {
+        loseTheLastNodesMetadata(1);
+        Runnable rollBack = cluster.backUpControllers();
+        changeQuotas(100);
+        loseMetadata(rollBack, 0, 1, 2, 3);
+
+        cluster.healAndSettle();
+
+        assertThat(requireNonNull(tenants().named("acme")).logins()).containsExactly(SPARE);
+    }
+
+    /** It stays down, and no other node knows that the old login was revoked. */
+    private void loseTheLastNodesMetadata(int laterCommits) {
+        cluster.createTopic("kept", 10, Map.of());
+        order(new TenantCommand.Create(new Tenant("acme", List.of(OLD, SPARE), Map.of()), 100));
+        cluster.node(3).kill();
+        cluster.runFor(ofSeconds(5));
+        Runnable rollBack = backUpControllersNodesWhole();
+        order(new TenantCommand.Revoke(OLD.name()));
+        changeQuotas(laterCommits);
+        loseMetadata(rollBack, 0, 1, 2, 3);
+        assertThat(tenants().login(OLD.name())).as("nobody has told of it yet").isNotNull();
+    }
+
+    private void changeQuotas(int times) {
+        for (long limit = 1; limit <= times; limit++) {
+            order(new TenantCommand.SetQuotas("acme", Map.of(Quota.CONNECTIONS, limit)));
+        }
+    }
+
+    private void loseMetadata(Runnable rollBack, int... returning) {
+        cluster.runFor(ofSeconds(5));
+        cluster.nodes().forEach(SimulatedNode::kill);
+        rollBack.run();
+        cluster.acceptLossInQuorum();
+        IntStream.of(returning).mapToObj(cluster::node).forEach(SimulatedNode::start);
+        cluster.runFor(ofSeconds(20));
+    }
+
     @Test
     void aWitnessThatFallsSilentHoldsUpTheNewEraOnlyForSeconds() {
         SimulatedNode witness = cluster.nodes().getLast();
