@@ -40,11 +40,20 @@ final class ClusterCommand {
                       quire cluster up
                       JAVA_OPTS=-Xmx512m quire cluster up --nodes 12 --dir /tmp/big --port 19092 --set replication.width=8""")
     static final class Up implements Callable<Integer> {
+        /**
+         * Turns on {@code Settings.AUTH}, where its gain and cost are. It is off so that any client can try a local
+         * cluster with only an address. Use it to try tenants' logins. See journal/cost-of-security.md.
+         */
         @Option(
                 names = "--secure",
                 description = "Use TLS and logins. Makes development certificates and an operator's login.")
         boolean secure;
 
+        /**
+         * Turns on {@code Settings.FRONT_DOOR}, where its gain and cost are. It is off because HAProxy must be
+         * installed. Use it to freeze or cut off nodes under clients with default settings. See
+         * journal/default-clients-and-a-frozen-leader.md.
+         */
         @Option(
                 names = "--front-door",
                 description =

@@ -19,7 +19,11 @@ public enum Quota implements Coded {
     CONNECTIONS(5, 1000),
     /** Counting each message once, however many replicas it has. */
     STORED_BYTES(6, 100L << 30),
-    /** How long any of its topics may keep a message, whatever the topic's own setting. */
+    /**
+     * How long any of its topics may keep a message, whatever the topic's own setting. A cap frees disk space; how much
+     * was not measured. It is the one quota that is off by default, since it deletes messages that a tenant has asked
+     * to keep. Set it if the service's terms limit retention, or to free a full disk. It has no journal entry.
+     */
     RETENTION_MS(7, Long.MAX_VALUE),
     /** Of memory, for the groups' offsets, members and assignments. */
     GROUP_BYTES(8, 32L << 20),

@@ -27,6 +27,13 @@ public final class Settings {
             "The address to listen on. If unset, a loopback `--host` is bound as given, and any other listens on all"
                     + " interfaces."));
 
+    /**
+     * {@code scram} keeps strangers out and tenants apart. It is off because it needs certificates and logins that only
+     * an operator can supply; a node that isn't on loopback won't start until one has chosen. Turn it on, with {@link
+     * #SECURITY_DIR}, unless all who can reach the ports are trusted. It added 20% to the nodes' CPU at 150,000
+     * messages a second, and 2.2 to 3.0 ms of CPU for each login. See journal/boringssl.md and
+     * journal/cost-of-security.md.
+     */
     public static final Setting<String> AUTH = define(
             Setting.choice(
                     "auth",
@@ -47,12 +54,23 @@ public final class Settings {
                     List.of("boringssl", "jdk"),
                     "With `auth=scram`, the TLS library. Where BoringSSL can't be used, the JDK's stands in, and the node says so as it starts."));
 
+    /**
+     * Lets the HTTP port be reached by other names. It is empty because a node can't know them, and answering to any
+     * name would let a web page reach the port under its own. Set it when a load balancer or an alias is in front. No
+     * gain or cost was measured, and it has no journal entry.
+     */
     public static final Setting<String> HTTP_HOSTS = define(Setting.text(
             "http.hosts",
             "",
             "More names, with commas between them, by which the HTTP port may be reached, such as a load balancer's."
                     + " Addresses, localhost, `--host` and the names in the node's certificates always work."));
 
+    /**
+     * Behind a front door, clients with default settings wrote again 3.2 to 4.8 s after their node froze or was cut
+     * off; without one, Java waited 30 s and librdkafka the whole 48 s. It is off because it needs HAProxy to be
+     * running, which in a trial took 0.5 of a core beside the nodes' 2.6. Turn it on, with {@link #FRONT_DOOR_PROXIES},
+     * wherever clients can't be made to shorten their timeouts. See journal/default-clients-and-a-frozen-leader.md.
+     */
     public static final Setting<String> FRONT_DOOR = define(Setting.text(
             "front.door",
             "",
@@ -65,9 +83,21 @@ public final class Settings {
             "The IP addresses, with commas between them, from which front doors connect. On the client port they must"
                     + " begin with a PROXY header, which is believed. Nobody else may send one."));
 
+    /**
+     * Keeps a journal writable when a whole rack fails; that gain was not measured. It is unset because a node can't
+     * find out where it stands. Set it on every node if some share power or switches. In a model of 30 nodes, three
+     * racks made a lost node's rebuild take 60 s instead of 50. See journal/the-pool-of-journals.md.
+     */
     public static final Setting<String> RACK = define(Setting.text(
             "rack", "", "The node's rack or zone. A journal's replicas go to different racks where they can."));
 
+    /**
+     * A fixed number of journals lets a cluster have fewer, and an idle one cost less: a build with 30 journals on
+     * three nodes took 0.026 of a core each, and the next, with 75, took 0.030. The setting itself was not measured. It
+     * is off because new nodes must then copy history, and {@link #REPLICATION_WIDTH} doesn't apply: in a model of 30
+     * nodes, three lost disks then lost data in 11% of cases instead of 0.7%. Set it for tests and experiments. See
+     * journal/the-pool-of-journals.md.
+     */
     public static final Setting<Integer> JOURNALS = define(Setting.integer(
             "journals",
             0,
@@ -92,6 +122,11 @@ public final class Settings {
             "The event loops that serve Kafka clients; 0 gives one for every two cores, and four at most. Where nodes"
                     + " share a host with under two cores each, only one is used."));
 
+    /**
+     * Spares applications creating their topics; that gain was not measured. It is off because a mistyped name would
+     * become a topic, a client that is still running would bring a deleted one back, and neither reaches the audit log.
+     * Turn it on for development, or for applications that rely on it. It has no journal entry.
+     */
     public static final Setting<Boolean> TOPICS_AUTO_CREATE = define(Setting.flag(
             "topics.auto.create",
             false,
@@ -135,6 +170,11 @@ public final class Settings {
                     64 << 20,
                     "What busy tenants share of data appended but not yet committed, once for this node's hot journals and once for its others; one tenant or journal takes half at most. It uses less where more would only delay commits. Raise it where nodes are far apart."));
 
+    /**
+     * Leaves room on the disk for others; that gain was not measured. It is off because a node usually has its disk to
+     * itself, and watches the free space anyway. Set it where the disk is shared. It has no journal entry of its own;
+     * journal/sharing-the-last-of-a-disk.md tells what happens near the limit.
+     */
     public static final Setting<Long> DISK_MAX_BYTES = define(
             Setting.number(
                     "disk.max.bytes",

@@ -23,12 +23,22 @@ public final class Workload {
     @Option(names = "--quiet-retention-ms", description = "Retention of the other topics; shorten it for a long run.")
     long quietRetentionMillis = 7 * 24 * 3_600_000L;
 
+    /**
+     * Adds checks of offsets by time and of recreated topics, which closed a gap in what the test can catch. It is off
+     * so that earlier seeds keep their load; its cost was not measured. Use it for any check of the promises, and with
+     * a short retention. See journal/independent-review.md.
+     */
     @Option(
             names = "--thorough",
             description = "Also looks up offsets by time in partitions that stay where they are, and reads the swept"
                     + " partitions every minute.")
     boolean thorough;
 
+    /**
+     * Catches what only librdkafka does, such as the duplicates after a batch was called out of order. It is off so
+     * that earlier seeds keep their load; its cost was not measured. Use it for any check of the promises. See
+     * journal/faults-that-were-missing.md.
+     */
     @Option(names = "--librdkafka", description = "Adds an idempotent librdkafka producer, whose stalls are timed too.")
     boolean librdkafka;
 
