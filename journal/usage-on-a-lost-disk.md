@@ -19,7 +19,7 @@ for good. One more field in a message between nodes.
 **Found in review**, each with its test in `UsageCopiesTest`.
 
 - A node on an old disk that counted more than the disk lacked, before it heard from a keeper, lost what the disk lacked. It now asks the keepers before it gives them any count (`soDoesOneThatHasCountedMore…`).
-  That costs four questions at each start.
+  That costs a question to each node at each start.
 - Keepers that ran but kept nothing, being full or out of reach, left a share with one copy, and `decommission` waiting for ever. Another node now stands in for one that has failed twice running (`othersStandInForKeepersThatRun…`, `norDoSuchKeepers…`).
 - Once a name's second tenant was deleted too, its last bill took in the first one's. A deleted tenant's row now keeps the id that it had, in 20 more bytes (`norIsItsLastBillRaised…`).
 - With many deleted tenants, an idle node forgot them, took them from its accounts again and sent them, at every round (`nothingIsSentForDeletedTenants`).
@@ -28,5 +28,5 @@ for good. One more field in a message between nodes.
 
 - What a node counted since it last reached another, if its disk goes (`whatANodeCountedWhileCutOff…`). Nothing that is left depends on it. Only refusing to serve until a keeper has answered would prevent that.
 - A share whose three disks go at once (`aShareOutlastsAllThree…`). More copies would only raise the number, and messages have three too.
-- What an old disk lacks, if its node at first reaches only nodes without the share, and counts more than that meanwhile (`andOneThatHearsOnlyStandIns…`). Waiting for every keeper would leave the new counts with one copy while any is down.
-  A share for each run would end it, at the cost given above; that has not been tried.
+
+A node on an old disk that hears only stand-ins [no longer loses anything](usage-on-an-old-disk.md).

@@ -30,7 +30,7 @@ public record TenantReport(
     /**
      * {@code /api/usage}: one node's share.
      *
-     * @param sinceMillis when the totals began from zero, as they do on an empty disk; 0 while those of earlier runs can't be read
+     * @param sinceMillis when the totals began from zero, as they do on an empty disk, or at a start without all the nodes; 0 while those of earlier runs can't be read
      * @param saved whether they are on the disk, so that a crash can't lower them
      * @param placement a digest of who led the partitions while they were sized. Nodes that give the same one have counted each
      *     partition once between them. It is empty if that changed meanwhile.

@@ -52,6 +52,10 @@ record TenantRoutes(NodeView node, Orders orders) {
         // refusal.
         boolean saved = node.saveUsage();
         boolean copied = node.copyUsage();
+        if (node.usageSinceMillis() != sinceMillis) {
+            // This run's counts have just become a share of their own, and would be added up twice.
+            return usage(request);
+        }
         List<TenantReport.Share> kept = node.usageShares(request.has("tenant") ? request.text("tenant") : null).stream()
                 .filter(share -> share.node() != node.broker().nodeId() || share.sinceMillis() != sinceMillis)
                 .toList();

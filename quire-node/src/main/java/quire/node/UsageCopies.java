@@ -1,5 +1,6 @@
 package quire.node;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -12,7 +13,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -53,18 +53,28 @@ final class UsageCopies {
     private final Broker broker;
     private final Accounts accounts;
     private final LongSupplier sinceMillis;
+    private final BooleanSupplier beginShare;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().name("usage-copies").daemon().factory(), new DiscardPolicy());
     private final AtomicInteger waiting = new AtomicInteger();
     private final Map<Id, UsageShare> shares = new HashMap<>();
     private final Map<Id, Map<Integer, UsageFeed>> feeds = new HashMap<>();
+    private final Set<Integer> recalledFrom = new HashSet<>();
+    private CompletableFuture<Void> recalling = completedFuture(null);
     private boolean isListed;
-    private boolean hasRecalled;
+
+    /** Whether no other node has counts in this one's share that it lacks. Until then, it gives them none. */
+    private volatile boolean hasRecalled;
+
     private long seconds;
     private volatile boolean hasHandedOver;
 
-    /** @param sinceMillis of this node's own totals, or 0 while they can't be read */
-    UsageCopies(Path data, Broker broker, Accounts accounts, LongSupplier sinceMillis) {
+    /**
+     * @param sinceMillis of this node's own totals, or 0 while they can't be read
+     * @param beginShare as {@link UsageKeeper#beginShare}
+     */
+    UsageCopies(Path data, Broker broker, Accounts accounts, LongSupplier sinceMillis, BooleanSupplier beginShare) {
+        this.beginShare = beginShare;
         this.data = data;
         this.broker = broker;
         this.accounts = accounts;
@@ -78,9 +88,16 @@ final class UsageCopies {
 
     /** Blocks, but not for long. Returns whether another node has saved all that was counted before the call. */
     boolean copy() {
-        return beginRound()
+        boolean copied = beginRound()
                 .completeOnTimeout(false, PATIENCE_SECONDS, TimeUnit.SECONDS)
                 .join();
+        if (!hasRecalled) {
+            // Counts that are reported in one share must not turn up in another.
+            CompletableFuture.runAsync(this::beginShareIfInDoubt, thread)
+                    .completeOnTimeout(null, PATIENCE_SECONDS, TimeUnit.SECONDS)
+                    .join();
+        }
+        return copied;
     }
 
     CompletableFuture<Boolean> beginRound() {
@@ -150,6 +167,9 @@ final class UsageCopies {
         waiting.decrementAndGet();
         var id = new Id(in.int32(), in.int64());
         List<Totals> received = in.structs(Totals::read);
+        if (received.isEmpty() && readAll() && !shares.containsKey(id)) {
+            return new ByteWriter().structs(received, Totals::write).toArray();
+        }
         if (!readAll() || !share(id).keep(received)) {
             throw new IllegalStateException("not saved");
         }
@@ -164,6 +184,8 @@ final class UsageCopies {
     private void roundIfDue() {
         if (++seconds % ROUND_SECONDS == 0 || isLeaving() != hasHandedOver) {
             var _ = round();
+        } else if (mustRecall()) {
+            var _ = recall();
         }
     }
 
@@ -177,50 +199,91 @@ final class UsageCopies {
         if (!readAll()) {
             return completedFuture(false);
         }
-        var ownId = new Id(broker.nodeId(), sinceMillis.getAsLong());
-        boolean mustRecall = ownId.sinceMillis() != 0 && !hasRecalled;
-        return mustRecall ? recall(share(ownId)).thenComposeAsync(_ -> spreadAll(ownId), thread) : spreadAll(ownId);
+        if (!mustRecall()) {
+            return spreadAll();
+        }
+        return recall().thenComposeAsync(
+                _ -> {
+                    beginShareIfInDoubt();
+                    return spreadAll();
+                },
+                thread);
+    }
+
+    private Id ownId() {
+        return new Id(broker.nodeId(), sinceMillis.getAsLong());
+    }
+
+    private boolean mustRecall() {
+        return !hasRecalled && ownId().sinceMillis() != 0 && readAll();
     }
 
     /**
-     * This disk may be an old copy. Once the keepers had this run's counts, nobody could tell those from what it lacks, so they
-     * are asked first. If none answers, none would have taken the counts either.
+     * This disk may be an old copy. Once another node had this run's counts, nobody could tell those from what it lacks, so all
+     * are asked first. Any of them may once have been a keeper.
      */
-    private CompletableFuture<Void> recall(UsageShare own) {
-        Topology topology = broker.cluster().topology();
-        byte[] question = UsageFeed.message(own.id, List.of());
-        List<CompletableFuture<Optional<byte[]>>> answers = candidatesFor(own.id.node(), topology).stream()
-                .filter(node -> node.id() != broker.nodeId())
-                .map(node -> broker.copyUsage(node.id(), question))
-                .toList();
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .thenRunAsync(
-                        () -> {
-                            List<byte[]> heard = answers.stream()
-                                    .flatMap(answer -> answer.join().stream())
-                                    .toList();
-                            heard.forEach(rows ->
-                                    new ByteReader(rows).structs(Totals::read).forEach(own::raise));
-                            accounts.catchUp(own.all(), hasRecalled);
-                            hasRecalled |= !heard.isEmpty();
-                        },
+    private CompletableFuture<Void> recall() {
+        if (recalling.isDone()) {
+            UsageShare own = share(ownId());
+            recalling = CompletableFuture.allOf(unheard()
+                            .filter(NodeInfo::isRunning)
+                            .map(node -> recallFrom(node.id(), own))
+                            .toArray(CompletableFuture<?>[]::new))
+                    .thenRunAsync(
+                            () -> {
+                                if (mustRecall() && own.id.equals(ownId())) {
+                                    accounts.catchUp(own.all(), false);
+                                    hasRecalled = unheard().findAny().isEmpty();
+                                }
+                            },
+                            thread);
+        }
+        return recalling;
+    }
+
+    private CompletableFuture<Void> recallFrom(int node, UsageShare own) {
+        return broker.copyUsage(node, UsageFeed.message(own.id, List.of()))
+                .thenAcceptAsync(
+                        answer -> answer.ifPresent(rows -> {
+                            new ByteReader(rows).structs(Totals::read).forEach(own::raise);
+                            recalledFrom.add(node);
+                        }),
                         thread);
     }
 
-    private CompletableFuture<Boolean> spreadAll(Id ownId) {
+    private Stream<NodeInfo> unheard() {
+        return broker.cluster().topology().nodes().values().stream()
+                .filter(node -> node.id() != broker.nodeId() && !recalledFrom.contains(node.id()));
+    }
+
+    /** New counts can't wait for a node that doesn't answer. In a share of their own, they overwrite nothing that it has. */
+    private void beginShareIfInDoubt() {
+        if (mustRecall() && accounts.hasCounted() && share(ownId()).keepForGood(accounts.inherited())) {
+            hasRecalled = beginShare.getAsBoolean();
+        }
+    }
+
+    private CompletableFuture<Boolean> spreadAll() {
+        Id ownId = ownId();
         boolean hasOwn = hasRecalled && ownId.sinceMillis() != 0;
+        // What earlier runs counted overwrites nothing, and may have no other copy yet.
+        boolean isUnchanged = mustRecall() && !accounts.hasCounted();
         if (hasOwn) {
             accounts.catchUp(share(ownId).all(), true);
             share(ownId).takeCounts();
+        } else if (isUnchanged) {
+            accounts.inherited().stream()
+                    .filter(totals -> !accounts.isGone(totals.tenant()))
+                    .forEach(share(ownId)::raise);
         }
         boolean isLeaving = isLeaving();
         Topology topology = broker.cluster().topology();
         CompletableFuture<Boolean> copied = completedFuture(false);
-        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && hasOwn);
+        CompletableFuture<Boolean> handedOver = completedFuture(isLeaving && (hasOwn || isUnchanged));
         for (UsageShare share : shares.values()) {
             CompletableFuture<Integer> copies = spread(share, topology);
             handedOver = handedOver.thenCombine(copies, (others, count) -> others && count >= JournalRow.MIN_COPIES);
-            if (hasOwn && share.id.equals(ownId)) {
+            if ((hasOwn || isUnchanged) && share.id.equals(ownId)) {
                 copied = copies.thenApply(count -> count > 0);
             }
         }

@@ -1,5 +1,6 @@
 package quire.node;
 
+import java.util.concurrent.CompletableFuture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -95,6 +96,22 @@ final class UsageKeeper {
             Thread.currentThread().interrupt();
             return false;
         }
+    }
+
+    /**
+     * Begins a new share with what this run has counted, once the earlier runs' totals are kept elsewhere. Blocks for as long as
+     * the disk does, and returns whether the share is saved.
+     */
+    boolean beginShare() {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            accounts.forgetInherited();
+                            sinceMillis = Math.max(System.currentTimeMillis(), sinceMillis + 1);
+                            saved = List.of();
+                            return saveChanges();
+                        },
+                        thread)
+                .join();
     }
 
     void close() {

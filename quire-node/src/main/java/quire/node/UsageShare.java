@@ -93,6 +93,12 @@ final class UsageShare {
         return !isUnsaved;
     }
 
+    /** As {@link #keep}, but it also saves what has only been raised. */
+    boolean keepForGood(List<Totals> last) {
+        isUnsaved = true;
+        return keep(last);
+    }
+
     /** Returns whether that changed anything. */
     boolean raise(Totals totals) {
         Totals held = get(totals.tenant());

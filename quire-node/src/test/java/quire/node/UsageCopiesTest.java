@@ -47,6 +47,7 @@ class UsageCopiesTest {
     private final Map<Integer, Run> running = new ConcurrentHashMap<>();
     private final AtomicInteger messages = new AtomicInteger();
     private final Set<Set<Integer>> cuts = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger clock = new AtomicInteger(100);
     private final Path root;
     private long incarnation;
 
@@ -60,6 +61,7 @@ class UsageCopiesTest {
         final Path data;
         final Accounts accounts;
         final UsageCopies copies;
+        volatile long since;
         volatile @Nullable Function<byte[], CompletableFuture<byte[]>> keeper;
 
         Run(int id, long disk) throws IOException {
@@ -69,7 +71,14 @@ class UsageCopiesTest {
             var broker = (Broker)
                     Proxy.newProxyInstance(Broker.class.getClassLoader(), new Class<?>[] {Broker.class}, broker());
             accounts = new Accounts(broker, Runnable::run);
-            copies = new UsageCopies(data, broker, accounts, () -> disk);
+            since = disk;
+            copies = new UsageCopies(data, broker, accounts, () -> since, this::beginShare);
+        }
+
+        private boolean beginShare() {
+            accounts.forgetInherited();
+            since = clock.incrementAndGet();
+            return true;
         }
 
         @SuppressWarnings("unchecked")
@@ -157,9 +166,6 @@ class UsageCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a node can't wait for every keeper that it ever had",
-            withExceptions = AssertionError.class)
     void andOneThatHearsOnlyStandInsAtFirst() throws IOException {
         node(1).count("shop", 100);
         settle();
@@ -173,6 +179,55 @@ class UsageCopiesTest {
         settle();
 
         assertThat(billed("shop")).isEqualTo(170);
+    }
+
+    @Test
+    void andOneThatRestartsAgainBeforeItsKeepersAreBack() throws IOException {
+        node(1).count("shop", 100);
+        settle();
+        List.of(1, 2, 3).forEach(this::kill);
+        for (int run = 0; run < 2; run++) {
+            var restored = new Run(1, 1);
+            restored.accounts.restore(List.of(new Totals("shop", 1, 0, 0, 40)));
+            start(restored.count("shop", 70));
+            settle();
+            kill(1);
+        }
+
+        start(new Run(2, 1));
+
+        assertThat(billed("shop")).isEqualTo(240);
+    }
+
+    @Test
+    void aStartWithoutSomeNodeCountsNothingTwiceAndAddsNoShareWhileItIsIdle() throws IOException {
+        node(1).count("shop", 100);
+        settle();
+        kill(5);
+        restartOnAnOldDisk(103, 0);
+        settle();
+        assertThat(node(1).since).isEqualTo(1);
+        assertThat(node(1).copies.copy()).isTrue();
+
+        node(1).count("shop", 7);
+        settle();
+        assertThat(billed("shop")).isEqualTo(110);
+        kill(1);
+        assertThat(billed("shop")).isEqualTo(110);
+    }
+
+    /** The copy has counts in the old share that were then given to a new one. */
+    @Test
+    @ExpectedToFail(value = "counts are saved before their share is settled", withExceptions = AssertionError.class)
+    void aCopyFromTheFirstSecondsOfSuchAStartIsNotBilledTwice() throws IOException {
+        kill(5);
+        restartOnAnOldDisk(40, 7);
+        settle();
+
+        restartOnAnOldDisk(47, 0);
+        settle();
+
+        assertThat(billed("shop")).isEqualTo(47);
     }
 
     @Test
@@ -414,7 +469,7 @@ class UsageCopiesTest {
         Map<List<Long>, Long> latest = new HashMap<>();
         for (Run run : running.values()) {
             latest.merge(
-                    List.of((long) run.id, run.disk), run.accounts.usage(tenant).requests(), Math::max);
+                    List.of((long) run.id, run.since), run.accounts.usage(tenant).requests(), Math::max);
             run.copies
                     .held(tenant)
                     .forEach(share -> share.tenants()

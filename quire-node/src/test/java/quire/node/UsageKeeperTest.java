@@ -89,6 +89,22 @@ class UsageKeeperTest {
         }
     }
 
+    @Test
+    void aNewShareHoldsOnlyThisRunsCounts(@TempDir Path data) throws IOException {
+        new UsageFiles(data).write(new Saved(1, 7, 100, List.of(requests("shop", 30))));
+        var accounts = emptyAccounts();
+        var keeper = new UsageKeeper(data, accounts, () -> 7);
+        var connection = new ConnectionAllowance(accounts);
+        connection.tryConnect("shop");
+        connection.chargeRequest(ApiKeys.METADATA, 0, 0);
+
+        assertThat(keeper.beginShare()).isTrue();
+        keeper.close();
+
+        assertThat(new UsageFiles(data).read().orElseThrow().sinceMillis()).isGreaterThan(100);
+        assertThat(foundAtAStart(data)).containsExactly(requests("shop", 1));
+    }
+
     private static Totals requests(String tenant, long count) {
         return new Totals(tenant, 0, 0, 0, count);
     }

@@ -80,6 +80,19 @@ final class Account {
         }
     }
 
+    synchronized boolean hasCounted() {
+        return !Arrays.equals(totals, inherited);
+    }
+
+    synchronized Totals inherited() {
+        return totalsOf(inherited);
+    }
+
+    synchronized void forgetInherited() {
+        Arrays.setAll(totals, rate -> totals[rate] - inherited[rate]);
+        Arrays.fill(inherited, 0);
+    }
+
     private void inherit(Quota rate, long more) {
         inherited[rate.ordinal()] += more;
         totals[rate.ordinal()] += more;
@@ -142,12 +155,16 @@ final class Account {
     }
 
     synchronized Totals totals() {
+        return totalsOf(totals);
+    }
+
+    private Totals totalsOf(long[] counts) {
         return new Totals(
                 tenant,
                 tenantId,
-                totals[Quota.BYTES_IN.ordinal()],
-                totals[Quota.BYTES_OUT.ordinal()],
-                totals[Quota.REQUESTS.ordinal()]);
+                counts[Quota.BYTES_IN.ordinal()],
+                counts[Quota.BYTES_OUT.ordinal()],
+                counts[Quota.REQUESTS.ordinal()]);
     }
 
     synchronized Usage usage(long stored, long unsized) {

@@ -82,6 +82,21 @@ public final class Accounts {
         return byTenant.values().stream().map(Account::totals).toList();
     }
 
+    /** Whether this run has added to any total. */
+    public boolean hasCounted() {
+        return byTenant.values().stream().anyMatch(Account::hasCounted);
+    }
+
+    /** The part of the totals that earlier runs counted. */
+    public List<Totals> inherited() {
+        return byTenant.values().stream().map(Account::inherited).toList();
+    }
+
+    /** Leaves only what this run has counted. */
+    public void forgetInherited() {
+        byTenant.values().forEach(Account::forgetInherited);
+    }
+
     /** Whether their tenant has been deleted, and another has been given the name. */
     public boolean isSuperseded(Totals totals) {
         return tenants.isSuperseded(totals.tenant(), totals.tenantId());

@@ -1,5 +1,7 @@
 package quire.system.operations;
 
+import quire.system.Await;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -56,6 +58,34 @@ class UsageTest {
         cluster.awaitReady();
 
         assertThat(billedBytes()).isEqualTo(billed);
+    }
+
+    /** It can't tell what the absent node keeps, so it counts in a new share. */
+    @Test
+    void aStartWithoutOneNodeLosesNothingAndBillsNothingTwice() throws IOException {
+        write(100_000);
+        NodeProcess counter = cluster.leaderOf("shop.orders", 0);
+        long since = sinceMillis(counter);
+        NodeProcess absent = cluster.addNode();
+        cluster.awaitReady();
+        absent.kill();
+        counter.kill();
+        counter.start();
+        counter.awaitReady();
+        Await.until("it leads again", Duration.ofSeconds(60), () -> cluster.leaderOf("shop.orders", 0).equals(counter));
+        write(100_000);
+        long billed = billedBytes();
+        assertThat(billed).isBetween(200_000L, 290_000L);
+        assertThat(sinceMillis(counter)).isGreaterThan(since);
+
+        cluster.startStopped();
+        cluster.awaitReady();
+
+        assertThat(billedBytes()).isEqualTo(billed);
+    }
+
+    private static long sinceMillis(NodeProcess node) throws IOException {
+        return new ObjectMapper().readTree(node.get("/api/usage?tenant=shop").body()).at("/sinceMillis").asLong();
     }
 
     private void write(int bytes) {
