@@ -13,7 +13,7 @@ committed. Questions between front ends now begin with their kind.
 
 An epoch of 0 counts as none, since no leader has it.
 
-**Fixed, for groups that commit no epoch.** Such a commit is stored with the last loss of its partition's journal in the epoch's place, as a number below -1 that clients
+**Fixed, for groups that commit no epoch.** Such a commit is stored with a mark in the epoch's place, as a number below -1 that clients
 never see (`LossMarks`). One from before the loss is lowered in the same way, or gets an epoch for Java's client to ask about. A running member would overwrite it with its old
 position, so its commit is refused with `ILLEGAL_GENERATION` until it has rejoined. On real nodes, librdkafka 2.0.2 (eager, cooperative or restarted), kafkajs, and Java from such a commit had
 each read 20 of 70 new messages, and now read all 70 (`LostOffsetsTest` has the same cases).
@@ -21,8 +21,19 @@ each read 20 of 70 new messages, and now read all 70 (`LostOffsetsTest` has the 
 **Cost.** Nothing until a loss is accepted. Then one refused commit and one rebalance for each such group that reads the journal, and new messages that may be read twice. Commits without an epoch
 can now read back lower too, also one made after the loss at a coordinator that hadn't heard of it yet. A client that doesn't rejoin on that error has its commits refused until its next rebalance.
 
-**What that leaves.** A mark names one journal's last loss, so it says nothing of a partition that has moved, or of the earlier of two losses. A consumer without a commit has no mark, and
-one that assigns itself partitions can't be made to rejoin. A cooperative member that rebalances for another reason first counts as having rejoined, though it keeps its position.
+**Fixed, for two losses, moved partitions and cooperative members.** Found by a trial of real clients after a loss. A mark named one journal's last loss, so it said nothing of a partition that had moved, or of the
+earlier of two losses. It now holds the epoch that the partition had at the commit, and the coordinator asks where that ended, as for any other commit. An accepted loss of metadata counts as one in every
+journal. And a rebalance through which a member keeps its partitions no longer counts as rejoining (`LostOffsetsTest.aCommitWithoutAnEpochGoesBackToTheFirst…` and those after it).
+
+**Cost.** A look-up for each partition in a commit without an epoch. Once any loss has been accepted, such a commit for a moved partition is written again after each change of its leader, and can read back
+lower if its coordinator hadn't yet heard of the partition's latest leader, or if it lay beyond the end. Messages are then read twice.
+
+**What that leaves**, each with a test in `LostOffsetsTest` that is expected to fail.
+
+- A running consumer that assigns itself partitions (`soDoesARunningConsumer…`). It can't be made to rejoin. Its commit of 120 is the same request as that of one that went back and read the new messages, and as an
+  operator's `group seek`. Refusing or lowering it would keep those from ever committing.
+- A member that has never committed (`aMemberThatHadNeverCommitted…`). Made to rejoin, it would start at the end by default, and skip more. Giving it the offset at which the loss began needs the epoch in which it
+  started to read, and none of its requests says so. A new coordinator can't even tell it from a member that joined after the loss.
 
 **Why such an offset may read back lower.** The commit is 100, the loss began at 50, and the client will fetch from wherever it is told. The coordinator has three answers.
 With 100 it skips fifty acknowledged messages. With an error, the group isn't served again though the operator has accepted the loss, and nor is a client that would have

@@ -19,7 +19,7 @@ public final class ClusterState {
     private volatile long nextProducerId;
     private volatile Set<Integer> retiredNodes = Set.of();
     private Receipts receipts = new Receipts();
-    private Lineage lineage = Lineage.EMPTY;
+    private volatile Lineage lineage = Lineage.EMPTY;
     private PieceAudit audit = PieceAudit.NONE;
 
     /** Hears of each topic as it changes. */

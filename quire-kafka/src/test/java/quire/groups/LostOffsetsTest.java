@@ -1,5 +1,12 @@
 package quire.groups;
 
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.TopicPartition;
+import quire.model.Bookmark;
+import quire.model.Lineage;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.OTHER_NODE;
 import static quire.groups.GroupsFixture.TOPIC;
@@ -121,7 +128,7 @@ class LostOffsetsTest {
         commit(5, none);
         node.failOver();
         assertThat(fetched().committedOffset()).isEqualTo(5);
-        assertThat(fetched().committedLeaderEpoch()).isEqualTo(-1);
+        assertThat(fetched().committedLeaderEpoch()).isEqualTo(Math.max(none, -1));
     }
 
     @Test
@@ -165,26 +172,110 @@ class LostOffsetsTest {
         assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
     }
 
-    @Test
-    @ExpectedToFail("A journal's row has only the epoch of its last loss")
-    void aCommitWithoutAnEpochGoesBackToTheFirstOfTwoLosses() {
-        commit(5, -1);
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void aCommitWithoutAnEpochGoesBackToTheFirstOfTwoLosses(int none) {
+        commit(5, none);
         goOnFromTwoMessages(node);
         goOnFromTwoMessages(node);
 
         assertThat(resumesAt()).isEqualTo(2);
     }
 
+    @Test
+    void andInAPartitionThatHasMoved() {
+        node.broker.finishMove(node.broker.beginMove(topic, partition, journal));
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    @Test
+    void aMoveAloneNeitherLowersNorRefusesSuchACommit() {
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        node.broker.finishMove(node.broker.beginMove(topic, partition, journal));
+
+        assertThat(resumesAt()).isEqualTo(5);
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void andAfterALossOfMetadata() {
+        commit(5, -1);
+        write(node, 2);
+        node.broker.change(new Change.BeginEra(new Lineage.Era(epoch + 1, 1, List.of(), Bookmark.NONE)));
+        node.broker.setLeader(journal, InMemoryBroker.NODE);
+        write(node, 10);
+
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    @Test
+    void aRebalanceThroughWhichAMemberKeepsItsPartitionsIsNoRejoining() {
+        JoinGroupResponseData member = joinOwning("");
+        assertThat(commitAs(member, 1)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+
+        member = joinOwning(member.memberId(), new TopicPartition(TOPIC, partition));
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+        member = joinOwning(member.memberId(), new TopicPartition(TOPIC, partition));
+        assertThat(commitAs(member, 5)).as("it is refused only once").isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aMemberThatJoinsAfterTheLossIsNotRefused() {
+        commit(1, -1);
+        goOnFromTwoMessages(node);
+
+        assertThat(commitAs(joinOwning(""), 5)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing says where it began, and rejoining may send it to the end", withExceptions = AssertionError.class)
+    void aMemberThatHadNeverCommittedGoesBackToo() {
+        JoinGroupResponseData member = join("");
+        goOnFromTwoMessages(node);
+        commitAs(member, 12);
+
+        assertThat(node.fetch(null).topics())
+                .flatMap(each -> each.partitions())
+                .allMatch(commit -> commit.committedOffset() <= 2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Its commit is just like that of one that has read the new messages", withExceptions = AssertionError.class)
+    void soDoesARunningConsumerThatAssignsItselfPartitions() {
+        commit(5, -1);
+        goOnFromTwoMessages(node);
+        commit(12, -1);
+
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
     private JoinGroupResponseData join(String memberId) {
+        return join(memberId, "workers", new byte[0]);
+    }
+
+    private JoinGroupResponseData joinOwning(String memberId, TopicPartition... owned) {
+        var subscription = new Subscription(List.of(TOPIC), null, List.of(owned));
+        return join(memberId, "consumer", Utils.toArray(ConsumerProtocol.serializeSubscription(subscription)));
+    }
+
+    private JoinGroupResponseData join(String memberId, String type, byte[] metadata) {
         var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
-        protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("plain"));
+        protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("plain").setMetadata(metadata));
         JoinGroupResponseData member = node.ask(
                 new JoinGroupRequestData()
                         .setGroupId(GroupsFixture.GROUP)
                         .setMemberId(memberId)
                         .setSessionTimeoutMs(60_000)
                         .setRebalanceTimeoutMs(60_000)
-                        .setProtocolType("workers")
+                        .setProtocolType(type)
                         .setProtocols(protocols),
                 3);
         SyncGroupResponseData synced = node.ask(

@@ -1,17 +1,20 @@
 package quire.groups.api;
 
 import org.apache.kafka.common.record.internal.RecordBatch;
+import quire.model.ClusterState;
 import quire.model.JournalRow;
-import quire.model.Topic;
-import quire.model.Topology;
+import quire.model.Route;
 
 /**
  * A commit without an epoch doesn't say whether it came before an accepted loss or after it. So it is stored with a mark in
- * the epoch's place, which clients never see: the last loss of the journal that its partition was born in. Until there is
- * one, the mark is just "no epoch".
+ * the epoch's place, which clients never see: a negative number for the epoch that its partition had at the time. The
+ * consumer can have read nothing of a later one.
  */
 final class LossMarks {
     static final int NO_EPOCH = RecordBatch.NO_PARTITION_LEADER_EPOCH;
+
+    /** Marks below this are of commits that are to read back with 0. No epoch is high enough for another to be among them. */
+    private static final int ZEROS_END = Integer.MIN_VALUE + (1 << 28);
 
     private LossMarks() {}
 
@@ -20,20 +23,37 @@ final class LossMarks {
         return committed >= 1;
     }
 
-    static int toStore(int committed, int lossEpoch) {
-        return isEpoch(committed) || (committed == 0 && lossEpoch == 0) ? committed : NO_EPOCH - lossEpoch;
+    static int toStore(int committed, ClusterState cluster, Route route) {
+        if (isEpoch(committed)) {
+            return committed;
+        }
+        int epoch = route.clientEpoch(cluster.topology().journal(route.journal()).epoch());
+        return committed == 0 && Integer.MIN_VALUE + epoch < ZEROS_END ? Integer.MIN_VALUE + epoch : NO_EPOCH - epoch;
     }
 
-    static boolean isFromBefore(int stored, int lossEpoch) {
-        return !isEpoch(stored) && Math.max(0, NO_EPOCH - stored) < lossEpoch;
+    static int toShow(int stored) {
+        return stored < ZEROS_END ? 0 : Math.max(stored, NO_EPOCH);
     }
 
-    static int lossEpochOf(Topology topology, Topic topic, int partition) {
-        return topology.journal(topic.birthJournal(partition)).lossEpoch();
+    /** The latest of which the consumer can have read anything. */
+    static int epochOf(int stored) {
+        return stored >= 0 ? stored : stored < ZEROS_END ? stored - Integer.MIN_VALUE : NO_EPOCH - stored;
     }
 
-    /** It changes with every loss that is accepted. */
-    static long ofAll(Topology topology) {
-        return topology.journals().stream().mapToLong(JournalRow::lossEpoch).sum();
+    /** Only while {@link #ofAll} isn't 0. A partition that has moved may have lost messages in any journal. */
+    static boolean mayBeFromBeforeALoss(int stored, ClusterState cluster, Route route) {
+        JournalRow row = cluster.topology().journal(route.journal());
+        int safeEpoch = route.hasMoved()
+                ? route.clientEpoch(row.epoch())
+                : Math.max(row.lossEpoch(), cluster.lineage().era().number());
+        return epochOf(stored) > 0 && epochOf(stored) < safeEpoch;
+    }
+
+    /** It changes with every loss that is accepted, in a journal or of metadata. */
+    static long ofAll(ClusterState cluster) {
+        return cluster.lineage().era().number()
+                + cluster.topology().journals().stream()
+                        .mapToLong(JournalRow::lossEpoch)
+                        .sum();
     }
 }

@@ -44,7 +44,7 @@ public final class LostOffsets {
 
     /** Fails, retriably, while a leader that it needs doesn't answer. */
     CompletableFuture<OffsetFetchResponseGroup> moveBack(RequestContext context, OffsetFetchResponseGroup group) {
-        if (LossMarks.ofAll(directory.topology()) == 0) {
+        if (LossMarks.ofAll(broker.cluster()) == 0) {
             return completedFuture(withoutMarks(group));
         }
         return completedFuture(group)
@@ -62,7 +62,7 @@ public final class LostOffsets {
     private static OffsetFetchResponseGroup withoutMarks(OffsetFetchResponseGroup group) {
         for (var offsets : group.topics()) {
             for (var commit : offsets.partitions()) {
-                commit.setCommittedLeaderEpoch(Math.max(commit.committedLeaderEpoch(), LossMarks.NO_EPOCH));
+                commit.setCommittedLeaderEpoch(LossMarks.toShow(commit.committedLeaderEpoch()));
             }
         }
         return group;
@@ -79,12 +79,8 @@ public final class LostOffsets {
                     Route route = directory.catalog().routeOf(topic, commit.partitionIndex());
                     JournalRow row = directory.topology().journal(route.journal());
                     int stored = commit.committedLeaderEpoch();
-                    // One that has moved may have lost messages in any journal.
-                    int safeEpoch = route.clientEpoch(route.hasMoved() ? row.epoch() : row.lossEpoch());
-                    if (LossMarks.isEpoch(stored) && stored < safeEpoch) {
-                        doubts.add(new Doubt(topic, row.leader(), commit, stored));
-                    } else if (!route.hasMoved() && LossMarks.isFromBefore(stored, row.lossEpoch())) {
-                        doubts.add(new Doubt(topic, row.leader(), commit, row.lossEpoch() - 1));
+                    if (LossMarks.mayBeFromBeforeALoss(stored, broker.cluster(), route)) {
+                        doubts.add(new Doubt(topic, row.leader(), commit, LossMarks.epochOf(stored)));
                     }
                 }
             }

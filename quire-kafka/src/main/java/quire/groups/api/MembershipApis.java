@@ -85,7 +85,7 @@ public final class MembershipApis {
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     turn.admission().sync(request);
                     turn.noteRejoining(
-                            request.memberId(), LossMarks.ofAll(broker.cluster().topology()));
+                            request.memberId(), LossMarks.ofAll(broker.cluster()));
                     return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
                 })
                 .exceptionally(failure -> new SyncGroupResponseData()

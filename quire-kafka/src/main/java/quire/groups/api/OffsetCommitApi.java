@@ -1,5 +1,7 @@
 package quire.groups.api;
 
+import quire.model.Route;
+import quire.model.ClusterState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,6 @@ import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Catalog;
 import quire.model.Topic;
-import quire.model.Topology;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
 public final class OffsetCommitApi {
@@ -106,6 +107,7 @@ public final class OffsetCommitApi {
             // The member rejoins, and is told where the loss began.
             throw Errors.ILLEGAL_GENERATION.exception();
         }
+        keepMarksOfRepeats(turn, known);
         // The library would make a group even for a commit of nothing.
         CompletableFuture<Commit> committed = known.topics().isEmpty()
                 ? CompletableFuture.completedFuture(new Commit(new OffsetCommitResponseData(), false))
@@ -122,23 +124,47 @@ public final class OffsetCommitApi {
     /** Whether a member that knows no epochs has gone on from a position that it had before a loss was accepted. */
     private boolean mayBeBeyondALoss(GroupTurn turn, OffsetCommitRequestData known) {
         Catalog catalog = broker.cluster().catalog();
-        Topology topology = broker.cluster().topology();
         for (OffsetCommitRequestTopic asked : known.topics()) {
             for (var commit : asked.partitions()) {
                 if (commit.committedLeaderEpoch() < LossMarks.NO_EPOCH
                         && catalog.topic(asked.name()) instanceof Topic topic
                         && TopicIds.of(topic).equals(asked.topicId())
-                        && !catalog.routeOf(topic, commit.partitionIndex()).hasMoved()
                         && turn.storedOffset(asked.name(), commit.partitionIndex()) instanceof OffsetAndMetadata stored
                         && stored.topicId.equals(asked.topicId())
-                        && LossMarks.isFromBefore(
-                                stored.leaderEpoch.orElse(LossMarks.NO_EPOCH),
-                                LossMarks.lossEpochOf(topology, topic, commit.partitionIndex()))) {
-                    return turn.hasYetToRejoin(known.memberId(), LossMarks.ofAll(topology));
+                        && stored.leaderEpoch.orElse(0) < LossMarks.NO_EPOCH
+                        && LossMarks.mayBeFromBeforeALoss(
+                                stored.leaderEpoch.getAsInt(),
+                                broker.cluster(),
+                                catalog.routeOf(topic, commit.partitionIndex()))) {
+                    return turn.sendToRejoin(known.memberId(), LossMarks.ofAll(broker.cluster()));
                 }
             }
         }
         return false;
+    }
+
+    /** A repeat is no further than before, so a new leader is no reason to write it, unless a loss may have come between. */
+    private void keepMarksOfRepeats(GroupTurn turn, OffsetCommitRequestData known) {
+        ClusterState cluster = broker.cluster();
+        for (OffsetCommitRequestTopic asked : known.topics()) {
+            for (var commit : asked.partitions()) {
+                if (commit.committedLeaderEpoch() < LossMarks.NO_EPOCH
+                        && cluster.catalog().topic(asked.name()) instanceof Topic topic
+                        && TopicIds.of(topic).equals(asked.topicId())
+                        && turn.storedOffset(asked.name(), commit.partitionIndex()) instanceof OffsetAndMetadata stored
+                        && stored.topicId.equals(asked.topicId())
+                        && stored.committedOffset == commit.committedOffset()) {
+                    int mark = stored.leaderEpoch.orElse(LossMarks.NO_EPOCH);
+                    Route route = cluster.catalog().routeOf(topic, commit.partitionIndex());
+                    if (mark < LossMarks.NO_EPOCH
+                            && mark != commit.committedLeaderEpoch()
+                            && LossMarks.toShow(mark) == LossMarks.toShow(commit.committedLeaderEpoch())
+                            && (!LossMarks.mayBeFromBeforeALoss(mark, cluster, route) || LossMarks.ofAll(cluster) == 0)) {
+                        commit.setCommittedLeaderEpoch(mark);
+                    }
+                }
+            }
+        }
     }
 
     /**
@@ -156,11 +182,10 @@ public final class OffsetCommitApi {
                             && unknown.add(new Unknown(ref, partition.partitionIndex())));
             if (topic != null) {
                 asked.setName(topic.name()).setTopicId(TopicIds.of(topic));
-                Topology topology = broker.cluster().topology();
                 for (var commit : asked.partitions()) {
                     commit.setCommittedLeaderEpoch(LossMarks.toStore(
                             commit.committedLeaderEpoch(),
-                            LossMarks.lossEpochOf(topology, topic, commit.partitionIndex())));
+                            broker.cluster(), broker.cluster().catalog().routeOf(topic, commit.partitionIndex())));
                 }
             }
         }

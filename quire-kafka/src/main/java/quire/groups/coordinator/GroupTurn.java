@@ -1,5 +1,8 @@
 package quire.groups.coordinator;
 
+import org.apache.kafka.common.protocol.types.SchemaException;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -72,17 +75,41 @@ public final class GroupTurn {
         return joined;
     }
 
-    /** @param losses stands for all that have been accepted so far, and is 0 if none has */
+    /**
+     * A member that keeps its partitions keeps its positions too, so that counts only if it was sent to rejoin.
+     *
+     * @param losses stands for all that have been accepted so far, and is 0 if none has
+     */
     public void noteRejoining(String memberId, long losses) {
-        if (losses != 0 && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member) {
+        if (losses != 0
+                && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
+                && (shard.lossesAtRefusal.getOrDefault(member, 0L) == losses || !keepsPartitions(member))) {
             shard.lossesAtJoining.put(member, losses);
         }
     }
 
-    /** Only of a classic group's member. One that joined under another coordinator may be asked to do so again. */
-    public boolean hasYetToRejoin(String memberId, long losses) {
-        return shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
-                && shard.lossesAtJoining.getOrDefault(member, 0L) != losses;
+    private static boolean keepsPartitions(ClassicGroupMember member) {
+        try {
+            return member.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)
+                    && member.supportedProtocols().stream()
+                            .map(protocol -> ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(protocol.metadata())))
+                            .anyMatch(subscription -> !subscription.ownedPartitions().isEmpty());
+        } catch (SchemaException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Returns whether it has yet to rejoin, and so must be refused. Only of a classic group's member. One that joined under
+     * another coordinator may be asked to do so again.
+     */
+    public boolean sendToRejoin(String memberId, long losses) {
+        if (shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
+                && shard.lossesAtJoining.getOrDefault(member, 0L) != losses) {
+            shard.lossesAtRefusal.put(member, losses);
+            return true;
+        }
+        return false;
     }
 
     public @Nullable OffsetAndMetadata storedOffset(String topic, int partition) {

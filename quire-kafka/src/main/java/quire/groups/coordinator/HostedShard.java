@@ -52,6 +52,8 @@ final class HostedShard implements GroupWork {
     /** Weak, since the library doesn't say when a member goes. */
     final Map<ClassicGroupMember, Long> lossesAtJoining = new WeakHashMap<>();
 
+    final Map<ClassicGroupMember, Long> lossesAtRefusal = new WeakHashMap<>();
+
     private final Library library;
     private final FairScheduler scheduler;
     private final GroupMemory memory;
