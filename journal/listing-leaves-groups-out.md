@@ -39,8 +39,14 @@ others answer without it. A client that learnt of the nodes while that one was d
 misses the group. The same goes for a listing that began before a group's home changed. The minute only decides how long we refuse rather than risk that. Without it we would have to refuse for
 ever, repeat groups for ever, or go on naming dead nodes to clients and list nothing while one is down.
 
-The doubt is kept in memory. So within the minute, such a client can still miss a group if the stand-in or the old home restarts, and so does any node that told it of the nodes without the home. Stock clients ask for the nodes
-as a listing begins, so it takes a restart during their call. Having every node that starts doubt every shard would refuse all tenants at each restart.
+So no rule can do without timing. Any rule gives the same answer to the same request in the same state, and that client's request is the same as that of one that asks every node. A rule that ignores time
+must therefore refuse both for ever after a node's first return, or answer both.
+
+The doubt is kept in memory, and a stand-in or old home that restarted within the minute forgot it, as a review of the fix found. For its first minute, a node now asks each other shard's lister whether that is in doubt, and shares its doubt, or doubts if it
+has no answer (`aStandInThatRestarts…`). That costs a question to each lister for each listing in that minute, and refuses only callers whom the lister refuses too.
+
+That leaves a node that told a client of the nodes without a home for which nobody stood in, as when a cluster starts, and then restarts during that client's call (`aNodeThatLeftAHomeOutWhenNobodyStoodIn…`). The home has
+no doubt to share. Giving it one is what had a whole cluster refuse for a minute after every clean restart.
 
 A stand-in can't know whether the home answered just before it stopped, so a group can then be shown twice. Refusing for a minute after every failure would end that. We chose to list.
 

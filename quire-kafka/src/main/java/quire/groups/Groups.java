@@ -1,5 +1,6 @@
 package quire.groups;
 
+import quire.groups.api.ListingShares;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,9 +50,14 @@ public final class Groups implements AutoCloseable {
         omissions = new Omissions(nanoClock);
         var listings = new ShardListings(broker, coordinator);
         var lostOffsets = new LostOffsets(broker, coordinator.worker());
+        var shares = ListingShares.watch(broker, omissions, nanoClock);
         broker.answerWith(question -> CompletableFuture.completedFuture(new ByteReader(question))
                 .thenComposeAsync(
-                        in -> in.int32() == LostOffsets.KIND ? lostOffsets.answer(in) : listings.answer(in),
+                        in -> switch (in.int32()) {
+                            case LostOffsets.KIND -> lostOffsets.answer(in);
+                            case ListingShares.KIND -> CompletableFuture.completedFuture(shares.answer(in));
+                            default -> listings.answer(in);
+                        },
                         coordinator.worker()));
         handlers = Stream.of(
                         List.of(
@@ -62,7 +68,7 @@ public final class Groups implements AutoCloseable {
                         new MembershipApis(broker, coordinator).handlers(),
                         new GroupAdminApis(
                                         coordinator,
-                                        new CompleteListing(broker, listings, omissions, nanoClock),
+                                        new CompleteListing(broker, listings, shares, nanoClock),
                                         broker.cluster().catalog())
                                 .handlers())
                 .flatMap(List::stream)

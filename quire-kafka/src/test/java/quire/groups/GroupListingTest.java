@@ -203,11 +203,39 @@ class GroupListingTest {
     }
 
     @Test
-    @ExpectedToFail
     void aStandInThatRestartsIsStillInDoubt() {
         standIn();
+        other.loseLeadership();
+        other.restart();
+        other.regainLeadership();
+        other.committedOffset();
+        reachOtherNode();
         setOtherNode(NodeInfo.Liveness.LIVE);
         groups.loseLeadership();
+        groups.restart();
+
+        assertCompleteOrRefused();
+
+        other.skipped = ListingShares.CLIENT_TIMEOUT;
+        assertThat(listed()).as("its home's doubt is over").isEmpty();
+    }
+
+    @Test
+    void aNodeThatRestartsLeavesAShardOutOnlyOnItsListersWord() {
+        giveShardToOtherNodeLongAgo();
+        groups.restart();
+        assertThat(listed()).isEmpty();
+
+        broker.otherFrontEnd = _ -> CompletableFuture.failedFuture(new IllegalStateException("unreachable"));
+        assertRefused();
+    }
+
+    /** As when a cluster starts, so the home has no doubt either. */
+    @Test
+    @ExpectedToFail
+    void aNodeThatLeftAHomeOutWhenNobodyStoodInIsStillInDoubtAfterARestart() {
+        giveShardToOtherNodeLongAgo();
+        groups.omissions().note(broker.cluster().topology(), List.of(self()));
         groups.restart();
 
         assertCompleteOrRefused();

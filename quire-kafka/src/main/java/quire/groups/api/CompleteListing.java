@@ -1,5 +1,6 @@
 package quire.groups.api;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -19,7 +20,6 @@ import quire.groups.coordinator.Futures;
 import quire.kafka.InternalTopics;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
-import quire.kafka.cluster.Omissions;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;
@@ -48,13 +48,13 @@ public final class CompleteListing {
     private final ListingShares shares;
     private final LongSupplier nanoClock;
 
-    private record Part(int coordinator, boolean isInDoubt) {}
+    private record Part(int coordinator, Share share, int lister) {}
 
-    public CompleteListing(Broker broker, ShardListings listings, Omissions omissions, LongSupplier nanoClock) {
+    public CompleteListing(Broker broker, ShardListings listings, ListingShares shares, LongSupplier nanoClock) {
         this.broker = broker;
         this.directory = new Directory(broker);
         this.listings = listings;
-        this.shares = ListingShares.watch(broker, omissions, nanoClock);
+        this.shares = shares;
         this.nanoClock = nanoClock;
     }
 
@@ -93,7 +93,7 @@ public final class CompleteListing {
             return Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
         }
         return Futures.all(plan.entrySet().stream()
-                        .map(each -> list(each.getKey(), each.getValue(), context, request))
+                        .map(each -> list(each.getKey(), each.getValue(), askedNanos, context, request))
                         .toList())
                 // A confirmation waits for a follower that has just died, whose own answer the client may never get.
                 .thenComposeAsync(
@@ -120,8 +120,9 @@ public final class CompleteListing {
             }
             Share share = wantsAll ? Share.OURS : shares.of(row, topology, askedNanos);
             if (share != Share.ANOTHERS) {
+                int lister = share == Share.OURS ? broker.nodeId() : ListingShares.listerOf(row, topology);
                 shardsByPart
-                        .computeIfAbsent(new Part(row.leader(), share == Share.IN_DOUBT), _ -> new ArrayList<>())
+                        .computeIfAbsent(new Part(row.leader(), share, lister), _ -> new ArrayList<>())
                         .add(shard);
             }
         }
@@ -129,9 +130,29 @@ public final class CompleteListing {
     }
 
     private CompletableFuture<List<ListedGroup>> list(
+            Part part, List<Integer> shards, long askedNanos, RequestContext context, ListGroupsRequestData request) {
+        if (part.share() != Share.ANOTHERS_UNLESS_DOUBTED) {
+            return list(part, shards, context, request);
+        }
+        Topic topic = Objects.requireNonNull(directory.catalog().topic(InternalTopics.GROUPS));
+        List<Integer> journals = shards.stream().map(topic::birthJournal).distinct().toList();
+        return shares.undoubtedBy(part.lister(), journals, askedNanos)
+                .thenComposeAsync(
+                        undoubted -> {
+                            List<Integer> doubted = shards.stream()
+                                    .filter(shard -> !undoubted.contains(topic.birthJournal(shard)))
+                                    .toList();
+                            return doubted.isEmpty()
+                                    ? CompletableFuture.completedFuture(List.of())
+                                    : list(part, doubted, context, request);
+                        },
+                        context.executor());
+    }
+
+    private CompletableFuture<List<ListedGroup>> list(
             Part part, List<Integer> shards, RequestContext context, ListGroupsRequestData request) {
         return listings.list(part.coordinator(), shards, context.caller(), request, context.executor())
-                .thenCompose(groups -> part.isInDoubt() && !groups.isEmpty()
+                .thenCompose(groups -> part.share() != Share.OURS && !groups.isEmpty()
                         ? Futures.refuse(Errors.COORDINATOR_NOT_AVAILABLE)
                         : CompletableFuture.completedFuture(groups));
     }

@@ -1,5 +1,9 @@
 package quire.groups.api;
 
+import quire.model.ByteWriter;
+import quire.model.ByteReader;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,15 +24,21 @@ import quire.model.Topology;
  *
  * <p>Clients aren't told of a node that is down, so the coordinator then stands in. No node can tell whether a client has
  * heard of the home's return, or of a new home, so for a while both sides are in doubt. So is a node that has itself
- * left the lister out of the nodes that it named, since there may have been no stand-in.
+ * left the lister out of the nodes that it named, since there may have been no stand-in. A node that has just
+ * started has forgotten its own doubts, so it shares the lister's.
  */
 public final class ListingShares implements Broker.Listener {
     /** How long Kafka's clients go on with one call, unless told otherwise. */
     public static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(60);
 
+    /** Of the questions between front ends. */
+    public static final int KIND = 2;
+
     enum Share {
         OURS,
         ANOTHERS,
+        /** This node may have listed it before it restarted. If so, its lister is still in doubt. */
+        ANOTHERS_UNLESS_DOUBTED,
         /** Listing it may repeat its groups, and leaving it out may lose them. */
         IN_DOUBT
     }
@@ -38,6 +48,7 @@ public final class ListingShares implements Broker.Listener {
     private final LongSupplier nanoClock;
     private final Map<Integer, Integer> listerByJournal = new HashMap<>();
     private final Map<Integer, Long> changeNanosByJournal = new HashMap<>();
+    private long startNanos;
     private boolean hasServed;
 
     private ListingShares(Broker broker, Omissions omissions, LongSupplier nanoClock) {
@@ -55,6 +66,9 @@ public final class ListingShares implements Broker.Listener {
 
     @Override
     public synchronized void topologyChanged() {
+        if (!hasServed) {
+            startNanos = nanoClock.getAsLong();
+        }
         hasServed |= broker.servingState() != ServingState.STARTING;
         if (!hasServed) {
             // It is catching up on handovers that are over, such as those of a whole cluster's stop.
@@ -92,19 +106,51 @@ public final class ListingShares implements Broker.Listener {
         if (isLister && !isHome) {
             return Share.OURS;
         }
-        if (changeNanosByJournal.get(row.id()) instanceof Long changeNanos
-                && askedNanos - changeNanos < CLIENT_TIMEOUT.toNanos()) {
+        if (hasJustChanged(row.id(), askedNanos)) {
             return Share.IN_DOUBT;
         }
         if (isLister) {
             return Share.OURS;
         }
-        return isHome || omissions.wasOmittedWithin(lister, CLIENT_TIMEOUT, askedNanos)
-                ? Share.IN_DOUBT
-                : Share.ANOTHERS;
+        if (isHome || omissions.wasOmittedWithin(lister, CLIENT_TIMEOUT, askedNanos)) {
+            return Share.IN_DOUBT;
+        }
+        return askedNanos - startNanos < CLIENT_TIMEOUT.toNanos() ? Share.ANOTHERS_UNLESS_DOUBTED : Share.ANOTHERS;
     }
 
-    private static int listerOf(JournalRow row, Topology topology) {
+    private boolean hasJustChanged(int journal, long askedNanos) {
+        return changeNanosByJournal.get(journal) instanceof Long changeNanos
+                && askedNanos - changeNanos < CLIENT_TIMEOUT.toNanos();
+    }
+
+    /** Gives those of these journals of which their lister is sure: none, if it doesn't answer. */
+    CompletableFuture<List<Integer>> undoubtedBy(int lister, List<Integer> journals, long askedNanos) {
+        byte[] question = new ByteWriter()
+                .int32(KIND)
+                .int64(nanoClock.getAsLong() - askedNanos)
+                .list(journals, (journal, out) -> out.int32(journal))
+                .toArray();
+        return broker.askFrontEnd(lister, question)
+                .thenApply(answer -> answer.map(bytes -> new ByteReader(bytes).list(ByteReader::int32))
+                        .orElse(List.of()));
+    }
+
+    /** @param question read as far as its kind */
+    public synchronized byte[] answer(ByteReader question) {
+        topologyChanged();
+        long askedNanos = nanoClock.getAsLong() - question.int64();
+        Topology topology = broker.cluster().topology();
+        List<Integer> undoubted = question.list(ByteReader::int32).stream()
+                .filter(journal -> hasServed
+                        && journal < topology.journals().size()
+                        && of(topology.journal(journal), topology, askedNanos) == Share.OURS)
+                .toList();
+        return new ByteWriter()
+                .list(undoubted, (journal, out) -> out.int32(journal))
+                .toArray();
+    }
+
+    static int listerOf(JournalRow row, Topology topology) {
         return isLive(row.preferredLeader(), topology) ? row.preferredLeader() : row.leader();
     }
 
