@@ -154,6 +154,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [A node that holds a forgotten topic always says so](forgotten-topics-are-noticed.md)
 - [Replicas that have parted ways are always noticed](replicas-that-parted.md)
 - [After a clean stop of all nodes, no journal waits for one that stays down](cold-start-after-a-clean-stop.md)
+- [a-preview-without-the-forks](a-preview-without-the-forks.md): `controller accept-loss` didn't list what forked journals would give up
 - [A replica that an accepted loss gives up is set aside](given-up-replicas-are-set-aside.md)
 - [Partly open: consumers without epochs skip messages after an accepted loss](consumers-without-epochs-after-a-loss.md)
 - [Two old disks wait for the third replica](old-disks-wait.md)

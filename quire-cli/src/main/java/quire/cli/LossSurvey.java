@@ -1,5 +1,6 @@
 package quire.cli;
 
+import java.util.function.Predicate;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,9 +83,13 @@ final class LossSurvey {
 
     /** Its pieces in these journals, from whichever replicas. Damage is left out, since other replicas will mend it. */
     List<Holding> piecesIn(long partitionId, IntPredicate journals) {
+        return piecesOf(partitionId, copy -> journals.test(copy.piece().journal()));
+    }
+
+    List<Holding> piecesOf(long partitionId, Predicate<Copy> wanted) {
         return copiesOf(partitionId).stream()
+                .filter(wanted)
                 .map(Copy::piece)
-                .filter(piece -> journals.test(piece.journal()))
                 .map(piece -> new Holding(
                         piece.journal(),
                         partitionId,

@@ -100,6 +100,10 @@ final class MetadataLossPreview {
         List<String> lines = new ArrayList<>();
         lines.add("The cluster would go back to version %d of the metadata."
                 .formatted(kept.bookmark().version()));
+        new TreeMap<>(kept.forks())
+                .forEach((journal, nodes) -> lines.add(
+                        "Journal %d HAS FORKED. It keeps the log of nodes %s, and any other is set aside and copied afresh."
+                                .formatted(journal, nodes)));
         lines.addAll(fates);
         forgottenTenants.forEach(name -> lines.add("Tenant " + name + " IS FORGOTTEN, with its logins and quotas."));
         returning.forEach(what -> lines.add("The deleted " + what + " comes back."));
@@ -112,15 +116,7 @@ final class MetadataLossPreview {
 
     private Optional<String> fateOf(long id, LossSurvey survey) {
         if (keptNames.get(id) instanceof String name) {
-            List<String> inForgottenJournals = LossSurvey.setAsideBy(survey.copiesOf(id).stream()
-                    .filter(copy -> copy.piece().journal() >= kept.journals())
-                    .toList());
-            var fate = PartitionFate.of(survey.piecesIn(id, journal -> journal < kept.journals()));
-            return inForgottenJournals.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of("%s was written in a forgotten journal: %s; %s."
-                            .formatted(
-                                    name, String.join("; ", fate.clauses()), String.join("; ", inForgottenJournals)));
+            return fateOfKept(name, id, survey);
         }
         long number = Topic.numberOf(id);
         if (kept.unused().stream().noneMatch(range -> range.from() <= number && number < range.to())) {
@@ -132,5 +128,29 @@ final class MetadataLossPreview {
                 .formatted(
                         nodesNames.getOrDefault(id, "A partition of topic number " + number),
                         setAside.isEmpty() ? "no node holds a message of it" : String.join("; ", setAside)));
+    }
+
+    private Optional<String> fateOfKept(String name, long id, LossSurvey survey) {
+        List<LossSurvey.Copy> givenUp =
+                survey.copiesOf(id).stream().filter(this::isGivenUp).toList();
+        List<String> setAside = LossSurvey.setAsideBy(givenUp);
+        if (setAside.isEmpty()) {
+            return Optional.empty();
+        }
+        var fate = PartitionFate.of(survey.piecesOf(id, copy -> !isGivenUp(copy)));
+        boolean isForgotten = givenUp.stream().anyMatch(copy -> copy.piece().journal() >= kept.journals());
+        return Optional.of("%s was written in a %s journal: %s; %s."
+                .formatted(
+                        name,
+                        isForgotten ? "forgotten" : "forked",
+                        String.join("; ", fate.clauses()),
+                        String.join("; ", setAside)));
+    }
+
+    /** Two forks may hold different messages under the same offsets and epochs. */
+    private boolean isGivenUp(LossSurvey.Copy copy) {
+        int journal = copy.piece().journal();
+        return journal >= kept.journals()
+                || (kept.forks().containsKey(journal) && !kept.forks().get(journal).contains(copy.node()));
     }
 }

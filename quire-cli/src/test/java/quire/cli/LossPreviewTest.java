@@ -128,6 +128,22 @@ class LossPreviewTest {
                 .doesNotContain("alice", "dave", "orders comes back");
     }
 
+    @Test
+    void andWhatAForkedJournalsOtherReplicaSetsAside() {
+        var topics = List.of(
+                topic("orders", new CatalogReport.Partition(0, 7)), topic("whole", new CatalogReport.Partition(1, 6)));
+        var preview = new MetadataLossPreview(
+                new CatalogReport(new Bookmark(0, 1, 10), Map.of(), 8, topics, List.of(), List.of())
+                        .withForks(Map.of(7, List.of(1, 2))));
+        var wentOn = List.of(open(7, 0, 0, 10), open(6, 1, 0, 5));
+
+        assertThat(preview.describe(survey(Map.of(1, wentOn, 2, wentOn, 3, List.of(open(7, 0, 0, 30), open(6, 1, 0, 5))))))
+                .contains(
+                        "Journal 7 HAS FORKED. It keeps the log of nodes [1, 2]",
+                        "orders-0 was written in a forked journal: keeps offsets 0 to 9; nodes [3] set aside their offsets 0 to 29.")
+                .doesNotContain("whole");
+    }
+
     private static Holding open(int journal, long partitionId, long start, long end) {
         return new Holding(journal, partitionId, start, start, end, 1, List.of());
     }

@@ -51,6 +51,7 @@ public final class Controller implements Quorum.Listener {
 
     private long tick;
     private volatile String haltedFor = "";
+    private volatile Map<Integer, List<Integer>> forks = Map.of();
     private ClusterState state = new ClusterState();
 
     /** The latest commits, the last of which made the present version. */
@@ -139,12 +140,18 @@ public final class Controller implements Quorum.Listener {
         if (active != null) {
             active.tick();
         }
+        forks = active == null ? Map.of() : active.history().forks();
         haltedFor = active == null ? "" : active.history().haltedFor();
     }
 
     /** Why this controller, though it leads, waits for an operator; empty if it doesn't. Any thread may call it. */
     public String haltedFor() {
         return haltedFor;
+    }
+
+    /** See {@link quire.controller.history.HistoryGuard#forks}. Any thread may call it. */
+    public Map<Integer, List<Integer>> forks() {
+        return forks;
     }
 
     /** Ends that wait, by giving up what only the nodes knew. */

@@ -22,6 +22,7 @@ import quire.model.Tenant;
  * @param nodes their addresses
  * @param journals how many there are; 0 from a node that has only the catalog on its disk
  * @param unused the topic numbers that have never been given out, as far as a controller knows
+ * @param forks from a halted controller: the journals in which an accepted loss would keep only some nodes' logs, and those nodes
  */
 public record CatalogReport(
         Bookmark bookmark,
@@ -29,9 +30,19 @@ public record CatalogReport(
         int journals,
         List<Topic> topics,
         List<String> tenants,
-        List<Lineage.Skip> unused) {
+        List<Lineage.Skip> unused,
+        Map<Integer, List<Integer>> forks) {
     public CatalogReport {
         topics = List.copyOf(topics);
+    }
+
+    public CatalogReport(
+            Bookmark bookmark, Map<Integer, String> nodes, int journals, List<Topic> topics, List<String> tenants, List<Lineage.Skip> unused) {
+        this(bookmark, nodes, journals, topics, tenants, unused, Map.of());
+    }
+
+    public CatalogReport withForks(Map<Integer, List<Integer>> found) {
+        return new CatalogReport(bookmark, nodes, journals, topics, tenants, unused, found);
     }
 
     /** @param journal where it is written */
@@ -62,7 +73,7 @@ public record CatalogReport(
                 rows,
                 state,
                 Stream.concat(state.lineage().skipped().stream(), Stream.of(future))
-                        .toList());
+                        .toList()).withForks(node.forkedJournals());
     }
 
     private static CatalogReport of(

@@ -1,5 +1,6 @@
 package quire.http;
 
+import java.util.Map;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -89,6 +90,9 @@ public interface NodeView {
 
     /** What its controller's whole log gives, committed or not. Empty unless this node is a controller. */
     Optional<ClusterState> controllerState() throws IOException;
+
+    /** While its controller has halted: the journals that have gone on without some replica, and the nodes that they went on with. */
+    Map<Integer, List<Integer>> forkedJournals();
 
     /** Lets this controller vote without hearing from enough of the others to be sure that it has lost nothing. */
     void acceptControllerLoss();

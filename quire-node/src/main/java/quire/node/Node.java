@@ -294,6 +294,11 @@ public final class Node implements NodeView {
     }
 
     @Override
+    public Map<Integer, List<Integer>> forkedJournals() {
+        return voter == null ? Map.of() : voter.forks();
+    }
+
+    @Override
     public void acceptControllerLoss() {
         if (voter != null) {
             voter.acceptLoss();

@@ -1,5 +1,7 @@
 package quire.node;
 
+import java.util.Map;
+import java.util.List;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -87,6 +89,10 @@ final class Voter implements Quorum.Listener {
     QuorumStatus status() {
         String haltedFor = controller.join().haltedFor();
         return haltedFor.isEmpty() ? quorum.status() : quorum.status().heldUpBy(haltedFor);
+    }
+
+    Map<Integer, List<Integer>> forks() {
+        return controller.join().forks();
     }
 
     void acceptLoss() {

@@ -120,6 +120,13 @@ public final class SimulatedCluster {
         requireNonNull(activeController().process()).onController(Controller::acceptLoss);
     }
 
+    /** What the operator is told beforehand. */
+    public Map<Integer, List<Integer>> forksAtController() {
+        var forks = new CompletableFuture<Map<Integer, List<Integer>>>();
+        requireNonNull(activeController().process()).onController(controller -> forks.complete(controller.forks()));
+        return await(forks);
+    }
+
     /** The controllers' wall clock, which reads this at the simulation's start. */
     public void setWallClock(Instant origin) {
         wallOrigin = origin;

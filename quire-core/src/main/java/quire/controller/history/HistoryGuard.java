@@ -1,5 +1,6 @@
 package quire.controller.history;
 
+import java.util.stream.Collectors;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -169,6 +170,17 @@ public final class HistoryGuard {
 
     private static NodeInfo awaited(Member member, Address address, String rack, NodeInfo.Duty duty) {
         return new NodeInfo(member.withoutIncarnation(), address, rack, NodeInfo.Liveness.FENCED, duty);
+    }
+
+    /** The journals that would be forked if the loss were accepted now, each with the nodes that would keep their logs. */
+    public Map<Integer, List<Integer>> forks() {
+        return haltedFor.isEmpty()
+                ? Map.of()
+                : state.topology().journals().stream()
+                        .filter(this::hasGoneOn)
+                        .collect(Collectors.toUnmodifiableMap(
+                                JournalRow::id,
+                                row -> survivors(row).stream().map(Member::node).toList()));
     }
 
     /** Its epochs may then have been used in both histories, so the witnesses' logs can't be compared with the others. */

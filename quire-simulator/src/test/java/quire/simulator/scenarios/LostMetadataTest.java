@@ -235,9 +235,13 @@ class LostMetadataTest {
 
         cluster.heal();
         cluster.runFor(ofSeconds(5));
+        Map<Integer, List<Integer>> announced = cluster.forksAtController();
         cluster.acceptLossAtController();
         settle();
 
+        assertThat(announced.get(orders.journal())).contains(cluster.node(0).id(), cluster.node(1).id()).doesNotContain(absent.id());
+        assertThat(announced.keySet())
+                .containsExactlyInAnyOrderElementsOf(absent.broker().cluster().lineage().era().forkedJournals());
         assertThat(orders.consumeAll()).containsExactly("written since");
     }
 
