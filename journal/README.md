@@ -140,6 +140,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 
 ## Bugs of the last review
 
+- [kafkajs-drops-a-partition-from-its-retry](kafkajs-drops-a-partition-from-its-retry.md): open, and why no node's answer prevents it
 - [other-messages-under-a-stored-sequence](other-messages-under-a-stored-sequence.md): kafkajs's new messages were acknowledged as a retry, and dropped
 - [a-very-late-retry](a-very-late-retry.md): a retry after a day, or after 15 minutes on a busy partition, was stored twice
 - [drained-on-a-starting-nodes-word](drained-on-a-starting-nodes-word.md): `decommission` said "holds nothing" of a node that held all its replicas
