@@ -135,6 +135,9 @@ class TlsHandlerTest {
             try (var _ = new Socket(HOST, address.getPort())) {
                 assertThat(removed.await(30, TimeUnit.SECONDS)).isTrue();
             }
+            // Handlers are removed from the last to the first, in one task, so TLS's goes just after that one.
+            loop.submit(() -> {}).sync();
+            serving.submit(() -> {}).sync();
             assertThat(ReferenceCountUtil.refCnt(engine)).isZero();
         } finally {
             serving.shutdownGracefully(0, 1, TimeUnit.SECONDS);
