@@ -151,6 +151,7 @@ final class MetadataLossPreview {
     private boolean isGivenUp(LossSurvey.Copy copy) {
         int journal = copy.piece().journal();
         return journal >= kept.journals()
-                || (kept.forks().containsKey(journal) && !kept.forks().get(journal).contains(copy.node()));
+                || (kept.forks().containsKey(journal)
+                        && !kept.forks().get(journal).contains(copy.node()));
     }
 }

@@ -137,7 +137,8 @@ class LossPreviewTest {
                         .withForks(Map.of(7, List.of(1, 2))));
         var wentOn = List.of(open(7, 0, 0, 10), open(6, 1, 0, 5));
 
-        assertThat(preview.describe(survey(Map.of(1, wentOn, 2, wentOn, 3, List.of(open(7, 0, 0, 30), open(6, 1, 0, 5))))))
+        assertThat(preview.describe(
+                        survey(Map.of(1, wentOn, 2, wentOn, 3, List.of(open(7, 0, 0, 30), open(6, 1, 0, 5))))))
                 .contains(
                         "Journal 7 HAS FORKED. It keeps the log of nodes [1, 2]",
                         "orders-0 was written in a forked journal: keeps offsets 0 to 9; nodes [3] set aside their offsets 0 to 29.")

@@ -1,6 +1,5 @@
 package quire.groups;
 
-import quire.groups.api.ListingShares;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +9,7 @@ import quire.broker.Broker;
 import quire.groups.api.CompleteListing;
 import quire.groups.api.FindCoordinatorApi;
 import quire.groups.api.GroupAdminApis;
+import quire.groups.api.ListingShares;
 import quire.groups.api.LostOffsets;
 import quire.groups.api.MembershipApis;
 import quire.groups.api.OffsetCommitApi;

@@ -1,18 +1,15 @@
 package quire.groups;
 
-import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.TopicPartition;
-import quire.model.Bookmark;
-import quire.model.Lineage;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.groups.GroupsFixture.OTHER_NODE;
 import static quire.groups.GroupsFixture.TOPIC;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -24,6 +21,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,8 +30,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Broker;
 import quire.groups.api.CompleteListing;
 import quire.kafka.InMemoryBroker;
+import quire.model.Bookmark;
 import quire.model.Change;
 import quire.model.JournalRow;
+import quire.model.Lineage;
 import quire.model.Topic;
 
 /** A group has read five messages, of which two survive an accepted loss. Ten more are written after it. */
@@ -236,7 +236,9 @@ class LostOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing says where it began, and rejoining may send it to the end", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Nothing says where it began, and rejoining may send it to the end",
+            withExceptions = AssertionError.class)
     void aMemberThatHadNeverCommittedGoesBackToo() {
         JoinGroupResponseData member = join("");
         goOnFromTwoMessages(node);
@@ -248,7 +250,9 @@ class LostOffsetsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Its commit is just like that of one that has read the new messages", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "Its commit is just like that of one that has read the new messages",
+            withExceptions = AssertionError.class)
     void soDoesARunningConsumerThatAssignsItselfPartitions() {
         commit(5, -1);
         goOnFromTwoMessages(node);
@@ -268,7 +272,9 @@ class LostOffsetsTest {
 
     private JoinGroupResponseData join(String memberId, String type, byte[] metadata) {
         var protocols = new JoinGroupRequestData.JoinGroupRequestProtocolCollection();
-        protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("plain").setMetadata(metadata));
+        protocols.add(new JoinGroupRequestData.JoinGroupRequestProtocol()
+                .setName("plain")
+                .setMetadata(metadata));
         JoinGroupResponseData member = node.ask(
                 new JoinGroupRequestData()
                         .setGroupId(GroupsFixture.GROUP)

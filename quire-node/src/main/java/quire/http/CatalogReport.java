@@ -37,7 +37,12 @@ public record CatalogReport(
     }
 
     public CatalogReport(
-            Bookmark bookmark, Map<Integer, String> nodes, int journals, List<Topic> topics, List<String> tenants, List<Lineage.Skip> unused) {
+            Bookmark bookmark,
+            Map<Integer, String> nodes,
+            int journals,
+            List<Topic> topics,
+            List<String> tenants,
+            List<Lineage.Skip> unused) {
         this(bookmark, nodes, journals, topics, tenants, unused, Map.of());
     }
 
@@ -69,11 +74,12 @@ public record CatalogReport(
                 List.of());
         var future = new Lineage.Skip(state.catalog().nextTopicNumber(), Long.MAX_VALUE);
         return of(
-                state.bookmark(),
-                rows,
-                state,
-                Stream.concat(state.lineage().skipped().stream(), Stream.of(future))
-                        .toList()).withForks(node.forkedJournals());
+                        state.bookmark(),
+                        rows,
+                        state,
+                        Stream.concat(state.lineage().skipped().stream(), Stream.of(future))
+                                .toList())
+                .withForks(node.forkedJournals());
     }
 
     private static CatalogReport of(

@@ -1,8 +1,8 @@
 package quire.http;
 
-import java.util.Map;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;

@@ -79,7 +79,8 @@ public final class Node implements NodeView {
         this.kafka = KafkaServer.start(
                 kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), groups.omissions(), tls);
         this.usage = new UsageKeeper(config.data(), kafka.accounts(), host.store()::clusterId);
-        this.usageCopies = new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis, usage::beginShare);
+        this.usageCopies =
+                new UsageCopies(config.data(), host.broker(), kafka.accounts(), usage::sinceMillis, usage::beginShare);
         this.http = new HttpServer(
                 config.bindHost(),
                 config.address().httpPort(),

@@ -1,6 +1,5 @@
 package quire.node;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor.DiscardPolicy;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -203,11 +203,11 @@ final class UsageCopies {
             return spreadAll();
         }
         return recall().thenComposeAsync(
-                _ -> {
-                    beginShareIfInDoubt();
-                    return spreadAll();
-                },
-                thread);
+                        _ -> {
+                            beginShareIfInDoubt();
+                            return spreadAll();
+                        },
+                        thread);
     }
 
     private Id ownId() {

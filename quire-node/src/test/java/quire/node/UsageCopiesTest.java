@@ -469,7 +469,9 @@ class UsageCopiesTest {
         Map<List<Long>, Long> latest = new HashMap<>();
         for (Run run : running.values()) {
             latest.merge(
-                    List.of((long) run.id, run.since), run.accounts.usage(tenant).requests(), Math::max);
+                    List.of((long) run.id, run.since),
+                    run.accounts.usage(tenant).requests(),
+                    Math::max);
             run.copies
                     .held(tenant)
                     .forEach(share -> share.tenants()

@@ -1,6 +1,5 @@
 package quire.groups.api;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -135,7 +135,8 @@ public final class CompleteListing {
             return list(part, shards, context, request);
         }
         Topic topic = Objects.requireNonNull(directory.catalog().topic(InternalTopics.GROUPS));
-        List<Integer> journals = shards.stream().map(topic::birthJournal).distinct().toList();
+        List<Integer> journals =
+                shards.stream().map(topic::birthJournal).distinct().toList();
         return shares.undoubtedBy(part.lister(), journals, askedNanos)
                 .thenComposeAsync(
                         undoubted -> {

@@ -1,17 +1,17 @@
 package quire.groups.api;
 
-import quire.model.ByteWriter;
-import quire.model.ByteReader;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import quire.broker.Broker;
 import quire.broker.ServingState;
 import quire.kafka.InternalTopics;
 import quire.kafka.cluster.Omissions;
+import quire.model.ByteReader;
+import quire.model.ByteWriter;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topic;

@@ -27,7 +27,8 @@ final class LossMarks {
         if (isEpoch(committed)) {
             return committed;
         }
-        int epoch = route.clientEpoch(cluster.topology().journal(route.journal()).epoch());
+        int epoch =
+                route.clientEpoch(cluster.topology().journal(route.journal()).epoch());
         return committed == 0 && Integer.MIN_VALUE + epoch < ZEROS_END ? Integer.MIN_VALUE + epoch : NO_EPOCH - epoch;
     }
 

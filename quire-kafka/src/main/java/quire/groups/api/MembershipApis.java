@@ -84,8 +84,7 @@ public final class MembershipApis {
         return coordinator
                 .askOnceLoaded(context.caller(), request.groupId(), turn -> {
                     turn.admission().sync(request);
-                    turn.noteRejoining(
-                            request.memberId(), LossMarks.ofAll(broker.cluster()));
+                    turn.noteRejoining(request.memberId(), LossMarks.ofAll(broker.cluster()));
                     return turn.library().syncGroup(caller(context), request, BufferSupplier.NO_CACHING);
                 })
                 .exceptionally(failure -> new SyncGroupResponseData()

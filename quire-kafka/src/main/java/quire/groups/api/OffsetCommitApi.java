@@ -1,7 +1,5 @@
 package quire.groups.api;
 
-import quire.model.Route;
-import quire.model.ClusterState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +26,8 @@ import quire.kafka.Caller;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.TopicIds;
 import quire.model.Catalog;
+import quire.model.ClusterState;
+import quire.model.Route;
 import quire.model.Topic;
 
 /** Commits offsets, each under its topic's id, so that a later topic of the same name doesn't inherit them. */
@@ -159,7 +159,8 @@ public final class OffsetCommitApi {
                     if (mark < LossMarks.NO_EPOCH
                             && mark != commit.committedLeaderEpoch()
                             && LossMarks.toShow(mark) == LossMarks.toShow(commit.committedLeaderEpoch())
-                            && (!LossMarks.mayBeFromBeforeALoss(mark, cluster, route) || LossMarks.ofAll(cluster) == 0)) {
+                            && (!LossMarks.mayBeFromBeforeALoss(mark, cluster, route)
+                                    || LossMarks.ofAll(cluster) == 0)) {
                         commit.setCommittedLeaderEpoch(mark);
                     }
                 }
@@ -185,7 +186,8 @@ public final class OffsetCommitApi {
                 for (var commit : asked.partitions()) {
                     commit.setCommittedLeaderEpoch(LossMarks.toStore(
                             commit.committedLeaderEpoch(),
-                            broker.cluster(), broker.cluster().catalog().routeOf(topic, commit.partitionIndex())));
+                            broker.cluster(),
+                            broker.cluster().catalog().routeOf(topic, commit.partitionIndex())));
                 }
             }
         }

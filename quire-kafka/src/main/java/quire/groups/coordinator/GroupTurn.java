@@ -1,14 +1,14 @@
 package quire.groups.coordinator;
 
-import org.apache.kafka.common.protocol.types.SchemaException;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorOperationExceptionHelper;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
@@ -92,8 +92,10 @@ public final class GroupTurn {
         try {
             return member.protocolType().equals(ConsumerProtocol.PROTOCOL_TYPE)
                     && member.supportedProtocols().stream()
-                            .map(protocol -> ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(protocol.metadata())))
-                            .anyMatch(subscription -> !subscription.ownedPartitions().isEmpty());
+                            .map(protocol ->
+                                    ConsumerProtocol.deserializeSubscription(ByteBuffer.wrap(protocol.metadata())))
+                            .anyMatch(subscription ->
+                                    !subscription.ownedPartitions().isEmpty());
         } catch (SchemaException _) {
             return false;
         }

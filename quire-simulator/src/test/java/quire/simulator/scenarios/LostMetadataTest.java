@@ -239,9 +239,12 @@ class LostMetadataTest {
         cluster.acceptLossAtController();
         settle();
 
-        assertThat(announced.get(orders.journal())).contains(cluster.node(0).id(), cluster.node(1).id()).doesNotContain(absent.id());
+        assertThat(announced.get(orders.journal()))
+                .contains(cluster.node(0).id(), cluster.node(1).id())
+                .doesNotContain(absent.id());
         assertThat(announced.keySet())
-                .containsExactlyInAnyOrderElementsOf(absent.broker().cluster().lineage().era().forkedJournals());
+                .containsExactlyInAnyOrderElementsOf(
+                        absent.broker().cluster().lineage().era().forkedJournals());
         assertThat(orders.consumeAll()).containsExactly("written since");
     }
 

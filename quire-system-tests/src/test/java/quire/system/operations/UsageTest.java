@@ -1,14 +1,14 @@
 package quire.system.operations;
 
-import quire.system.Await;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
 import quire.system.TestCluster;
@@ -72,7 +72,10 @@ class UsageTest {
         counter.kill();
         counter.start();
         counter.awaitReady();
-        Await.until("it leads again", Duration.ofSeconds(60), () -> cluster.leaderOf("shop.orders", 0).equals(counter));
+        Await.until(
+                "it leads again",
+                Duration.ofSeconds(60),
+                () -> cluster.leaderOf("shop.orders", 0).equals(counter));
         write(100_000);
         long billed = billedBytes();
         assertThat(billed).isBetween(200_000L, 290_000L);
@@ -85,7 +88,10 @@ class UsageTest {
     }
 
     private static long sinceMillis(NodeProcess node) throws IOException {
-        return new ObjectMapper().readTree(node.get("/api/usage?tenant=shop").body()).at("/sinceMillis").asLong();
+        return new ObjectMapper()
+                .readTree(node.get("/api/usage?tenant=shop").body())
+                .at("/sinceMillis")
+                .asLong();
     }
 
     private void write(int bytes) {
