@@ -210,6 +210,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-twin-that-the-voters-forgot](a-twin-that-the-voters-forgot.md): a refused duplicate took a node's id once the voters had restarted
 - [unequal-heaps](unequal-heaps.md): a leader with a large heap filled its followers' small ones with producers
 - [usage-across-restarts](usage-across-restarts.md): usage for billing was lost at every restart
+- [a-deleted-tenants-last-bill](a-deleted-tenants-last-bill.md): a restart erased the usage of deleted tenants
 - [usage-on-an-old-disk](usage-on-an-old-disk.md): a node on an old copy of its disk overwrote the usage that its keepers had
 - [usage-on-a-lost-disk](usage-on-a-lost-disk.md): a lost disk or a retired node took its share of the usage for billing
 - [commands-that-failed-quietly](commands-that-failed-quietly.md): `consume`, `produce` and `cluster down` exited 0 having done something else

@@ -117,7 +117,7 @@ final class UsageShare {
         return true;
     }
 
-    /** Of the node's own share. Deleted tenants stay forgotten, or an idle node would send them again at every round. */
+    /** Of the node's own share. Names that are gone stay forgotten, or an idle node would send them again at every round. */
     void takeCounts() {
         for (Totals totals : accounts.totals()) {
             if (rows.containsKey(totals.tenant()) || !accounts.isGone(totals.tenant())) {
@@ -131,7 +131,7 @@ final class UsageShare {
         rows.put(totals.tenant(), new Row(totals, ++lastChange));
     }
 
-    /** Forgets deleted tenants each time that the rows have doubled, as the accounts do. */
+    /** Forgets the names that are gone each time that the rows have doubled, as the accounts do. */
     private void prune() {
         if (rows.size() >= pruningSize) {
             rows.keySet().removeIf(accounts::isGone);

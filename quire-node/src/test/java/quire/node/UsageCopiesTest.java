@@ -402,6 +402,30 @@ class UsageCopiesTest {
     }
 
     @Test
+    void aDeletedTenantsLastBillOutlastsRestartsAmongManyOthers() throws IOException {
+        node(1).count("shop", 100);
+        settle();
+        commit(new Change.RemoveTenant("shop"));
+
+        restartOnAnOldDisk(100, 0);
+        countManyOthers();
+
+        assertThat(node(1).accounts.usage("shop").requests()).isEqualTo(100);
+        kill(1);
+        assertThat(billed("shop")).isEqualTo(100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "such names must not pile up", withExceptions = AssertionError.class)
+    void soDoesThatOfANameThatWasNeverATenantsAndHasNoTopicLeft() {
+        node(1).accounts.restore(List.of(new Totals("trial", 0, 0, 0, 100)));
+
+        countManyOthers();
+
+        assertThat(billed("trial")).isEqualTo(100);
+    }
+
+    @Test
     void nothingIsSentForDeletedTenants() {
         List<String> names = IntStream.range(0, 100).mapToObj(n -> "t" + n).toList();
         commit(names.stream().map(name -> new Change.PutTenant(tenant(name, 1))).toArray(Change[]::new));
@@ -409,6 +433,10 @@ class UsageCopiesTest {
                 .restore(
                         names.stream().map(name -> new Totals(name, 1, 1, 2, 3)).toList());
         commit(names.stream().map(Change.RemoveTenant::new).toArray(Change[]::new));
+        node(1).accounts
+                .restore(names.stream()
+                        .map(name -> new Totals("never-" + name, 0, 1, 2, 3))
+                        .toList());
         settle();
 
         messages.set(0);
@@ -449,6 +477,14 @@ class UsageCopiesTest {
         var restored = new Run(1, 1);
         restored.accounts.restore(List.of(new Totals("shop", 1, 0, 0, saved)));
         start(restored.count("shop", countedAtOnce));
+    }
+
+    private void countManyOthers() {
+        for (int other = 0; other < 100; other++) {
+            commit(new Change.PutTenant(tenant("t" + other, 1)));
+            node(1).count("t" + other, 1);
+        }
+        settle();
     }
 
     private void cutOff(int node, int... others) {

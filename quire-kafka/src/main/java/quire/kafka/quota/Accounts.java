@@ -161,10 +161,11 @@ public final class Accounts {
         return byTenant.computeIfAbsent(tenant, _ -> new Account(tenant, tenants, this::onChange));
     }
 
+    /** Whether the name was only ever used for topics, and has none left. A deleted tenant's last bill stays, as its row does. */
     public boolean isGone(String tenant) {
         // A starting node knows of no tenant yet.
         return broker.cluster().version() > 0
-                && tenants.named(tenant) == null
+                && tenants.row(tenant) == null
                 && broker.cluster().catalog().topicsOf(tenant).isEmpty();
     }
 
