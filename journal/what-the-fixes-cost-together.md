@@ -19,4 +19,27 @@ With the fixes, 150,000 partitions sustained what 1,000 did, in two searches. At
 The old build's lower figures at 150,000 are no evidence of a gain: most searches overshot, and stepped down through the aftermath, and the host took a tenth of the CPU
 in the first run. So this shows no large cost, and can't show a small one.
 
-Not measured again: a kill's stall, the rebuilding of indexes, quiet tenants beside a hot one, and groups' heartbeats, which now wait for the followers.
+## A kill, and a hot neighbour
+
+On another idle 32-core machine, `00668c1` and `f9adc1f2` took turns, three times each. Every message was verified. The second command ran on three nodes [with one journal](../docs/performance.md#quiet-tenants).
+
+```
+bin/failover --nodes 30 --partitions 150000 --rate 50000 --warmup 25 --event kill --trials 2
+quire bench --partitions 510 --hot-partitions 5 --quiet-share 0.5 --rate 2000 --threads 1 --hot-retention 1s \
+  --warmup 10s --duration 10s --neighbour-partitions 1 --neighbour-backlog 512 --neighbour flood
+```
+
+| | `00668c1` | `f9adc1f2` |
+|---|---|---|
+| Journals that a kill moved | 15 each time | 15 each time |
+| Its stall, the worse of each run's two, ms | 354, 360, 399 | 424, 410, 348 |
+| Until new leaders served, over six kills, ms | 145 to 336 | 151 to 339 |
+| Recovering the killed node's 45 replicas and their indexes, ms | 105 to 202 | 108 to 261 |
+| Metadata to each other node during a trial, KB | 15 | 142 to 153 |
+| The brokers' cores | 18.5, 18.1, 17.9 | 15.4, 19.7, 19.4 |
+| Quiet p99 to the acknowledgement, kills included, ms | 59, 46, 44 | 76, 33, 51 |
+| The same beside a flood in one journal, ms | 23, 46, 41 | 26, 32, 21 |
+
+The host withheld an eighth of the CPU in the first run of `f9adc1f2`. The clear costs are ten times the metadata, and about one and a half cores in the other two runs.
+
+Not measured: groups' heartbeats, which now wait for the followers.
