@@ -35,20 +35,21 @@ public sealed interface Payload {
     /**
      * @param pieceId the open piece's
      * @param bytesJudged all the bytes that the open piece had ever held when the size limit was applied
+     * @param limitJudged that limit
      */
-    record HistoryTrim(long pieceId, SealedPiece remainder, long bytesJudged) {
+    record HistoryTrim(long pieceId, SealedPiece remainder, long bytesJudged, long limitJudged) {
         public static final long UNJUDGED = -1;
 
         public HistoryTrim(long pieceId, SealedPiece remainder) {
-            this(pieceId, remainder, UNJUDGED);
+            this(pieceId, remainder, UNJUDGED, 0);
         }
 
         public void write(ByteWriter out) {
-            out.int64(pieceId).struct(remainder, SealedPiece::write).int64(bytesJudged);
+            out.int64(pieceId).struct(remainder, SealedPiece::write).int64(bytesJudged).int64(limitJudged);
         }
 
         public static HistoryTrim read(ByteReader in) {
-            return new HistoryTrim(in.int64(), in.struct(SealedPiece::read), in.int64());
+            return new HistoryTrim(in.int64(), in.struct(SealedPiece::read), in.int64(), in.int64());
         }
     }
 
@@ -105,11 +106,12 @@ public sealed interface Payload {
      * @param oldestMillis the journal time of that batch
      * @param startEpoch the leader epoch of that batch; if it is still to come, the lowest that it can have
      * @param bytesJudged all the bytes that the partition had ever held when its size limit was applied; 0 if it wasn't
+     * @param limitJudged that limit
      */
     record Trim(
-            long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch, long bytesJudged) {
+            long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch, long bytesJudged, long limitJudged) {
         public Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch) {
-            this(partitionId, startOffset, bytesBefore, oldestMillis, startEpoch, 0);
+            this(partitionId, startOffset, bytesBefore, oldestMillis, startEpoch, 0, 0);
         }
 
         public void write(ByteWriter out) {
@@ -118,11 +120,11 @@ public sealed interface Payload {
                     .int64(bytesBefore)
                     .int64(oldestMillis)
                     .int32(startEpoch)
-                    .int64(bytesJudged);
+                    .int64(bytesJudged).int64(limitJudged);
         }
 
         public static Trim read(ByteReader in) {
-            return new Trim(in.int64(), in.int64(), in.int64(), in.int64(), in.int32(), in.int64());
+            return new Trim(in.int64(), in.int64(), in.int64(), in.int64(), in.int32(), in.int64(), in.int64());
         }
     }
 

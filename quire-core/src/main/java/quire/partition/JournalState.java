@@ -212,7 +212,7 @@ public final class JournalState {
     private void trimHistory(Payload.HistoryTrim trim) {
         changeIfOpen(trim.pieceId(), piece -> piece.trimmedTo(trim.remainder()));
         if (partitions.get(trim.pieceId()) instanceof Partition partition) {
-            partition.onSizeJudged(trim.bytesJudged());
+            partition.onSizeJudged(trim.bytesJudged(), trim.limitJudged());
         }
     }
 

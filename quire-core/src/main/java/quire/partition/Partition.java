@@ -31,7 +31,8 @@ public final class Partition {
     private long oldestMillis;
     private long highestForgottenProducer = -1;
     private List<ForgottenStretch> forgottenStretches = List.of();
-    private boolean worthTrimming = true;
+    /** The lowest size limit that has been applied since it last grew. */
+    private long limitApplied = Long.MAX_VALUE;
 
     /** Its place in the {@link DueQueue}, or -1. */
     int queueIndex = -1;
@@ -146,19 +147,16 @@ public final class Partition {
         return bytesEver - bytesBeforeStart;
     }
 
-    /** False from when its size limit was applied until it grows. Its oldest batch may keep it over the limit. */
-    public boolean isWorthTrimming() {
-        return worthTrimming;
+    /** False from when such a size limit was applied until it grows. Its oldest batch may keep it over the limit. */
+    public boolean isWorthTrimmingTo(long limit) {
+        return limit < limitApplied;
     }
 
-    /** The size limit was applied to its earlier pieces when it had held so many bytes itself. */
-    void onSizeJudged(long bytes) {
-        worthTrimming &= bytes < bytesEver;
-    }
-
-    /** The size limit may have changed. */
-    public void reconsiderTrimming() {
-        worthTrimming = true;
+    /** A size limit was applied, to it or its earlier pieces, when it had held so many bytes itself. */
+    void onSizeJudged(long bytes, long limit) {
+        if (bytes >= bytesEver) {
+            limitApplied = Math.min(limitApplied, limit);
+        }
     }
 
     /** No retained batch has an earlier journal time than this. */
@@ -181,7 +179,7 @@ public final class Partition {
         }
         maxTimestamp = Math.max(maxTimestamp, Batches.maxTimestamp(batch));
         bytesEver += sizeBytes;
-        worthTrimming = true;
+        limitApplied = Long.MAX_VALUE;
         nextOffset = Batches.baseOffset(batch) + Batches.recordCount(batch);
     }
 
@@ -192,7 +190,9 @@ public final class Partition {
             }
             bytesBeforeStart = Math.max(bytesBeforeStart, trim.bytesBefore());
             oldestMillis = Math.max(oldestMillis, trim.oldestMillis());
-            worthTrimming = trim.bytesJudged() < bytesEver;
+            if (trim.bytesJudged() > 0) {
+                onSizeJudged(trim.bytesJudged(), trim.limitJudged());
+            }
             startOffset = trim.startOffset();
             startEpoch = Math.max(startEpoch, trim.startEpoch());
             while (!forgottenStretches.isEmpty()

@@ -92,7 +92,6 @@ public final class RetentionSchedule {
     /** The piece's topic has changed, or is gone. */
     public void reconsider(long pieceId) {
         if (replica.state().partition(pieceId) instanceof Partition partition) {
-            partition.reconsiderTrimming();
             dueBy(partition, dueMillis(partition));
         }
     }
@@ -133,7 +132,7 @@ public final class RetentionSchedule {
         RetentionLimits limits = RetentionLimits.of(topic, catalog);
         if (limits.bytes() != NO_LIMIT
                 && partition.retainedBytesWithHistory() - limits.bytes() > limits.bytes() / 16
-                && partition.isWorthTrimming()) {
+                && partition.isWorthTrimmingTo(limits.bytes())) {
             return 0;
         }
         long oldest = earlier == null ? partition.oldestMillis() : earlier.oldestMillis();

@@ -56,6 +56,7 @@ public record TrimPoint(long offset, long timeMillis, long bytesBefore, Payload.
                 first.bytesBefore(),
                 first.timeMillis(),
                 first.epoch(),
-                bytesBefore > 0 ? everything.bytesBefore() : 0);
+                bytesBefore > 0 ? everything.bytesBefore() : 0,
+ everything.bytesBefore() - bytesBefore);
     }
 }
