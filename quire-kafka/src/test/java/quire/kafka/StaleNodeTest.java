@@ -1,5 +1,8 @@
 package quire.kafka;
 
+import static java.util.Objects.requireNonNull;
+import quire.model.AdminCommand;
+import quire.model.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.TestServer.await;
 
@@ -63,6 +66,19 @@ class StaleNodeTest {
         assertThat(client.receive(MetadataResponseData.class).topics())
                 .extracting("name")
                 .containsExactlyInAnyOrder(ORDERS, "shop.late");
+    }
+
+    @Test
+    void aWriteThatFindsItsTopicDeletedDoesNotCallTheNameUnknown() {
+        Topic old = requireNonNull(node.broker.cluster().catalog().topic(ORDERS));
+        node.broker.holdAppends(true);
+        Requests.send(client, ORDERS, 0, Requests.batch("for the topic that has the name now"));
+        await("the engine has the write", () -> node.broker.heldAppends() > 0);
+
+        node.broker.administer(List.of(new AdminCommand.DeleteTopic(old.number())), 1000).join();
+        node.broker.holdAppends(false);
+
+        assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     @Test

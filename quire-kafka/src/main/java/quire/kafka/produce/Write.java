@@ -156,7 +156,8 @@ final class Write implements Consumer<AppendResult> {
             case TIMED_OUT -> Errors.REQUEST_TIMED_OUT;
             case DISK_FULL -> Errors.KAFKA_STORAGE_ERROR;
             case OVER_QUOTA, SUSPENDED -> Errors.POLICY_VIOLATION;
-            case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            // The name may be another topic's by now. The client finds out when it asks for the leader.
+            case DELETED -> partition.isById() ? Errors.UNKNOWN_TOPIC_ID : Errors.NOT_LEADER_OR_FOLLOWER;
             case OUT_OF_ORDER_SEQUENCE ->
                 isOfKafkajs && arrival != null && arrival.refusedForNanos() < KAFKAJS_GAP_NANOS
                         ? Errors.NOT_ENOUGH_REPLICAS
