@@ -236,3 +236,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-revocation-outlasts-lost-metadata](a-revocation-outlasts-lost-metadata.md): a revoked password came back after lost metadata if no node told of it just then
 - [a-stuck-controller-gives-way](a-stuck-controller-gives-way.md): the quorum kept renewing the term of a controller that decided nothing
 - [a-leader-too-slow-to-search](a-leader-too-slow-to-search.md): writes that waited for a search of a slow disk never made its leader give way
+- [a-lowered-size-limit](a-lowered-size-limit.md): a trim by the old `retention.bytes` hid a lower one
+- [a-reused-name-called-unknown](a-reused-name-called-unknown.md): a woken leader denied a topic that existed
+- [a-revoked-login-at-a-woken-node](a-revoked-login-at-a-woken-node.md): a request's sync brought the revocation, and nothing looked
+- [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good

@@ -45,7 +45,10 @@ public sealed interface Payload {
         }
 
         public void write(ByteWriter out) {
-            out.int64(pieceId).struct(remainder, SealedPiece::write).int64(bytesJudged).int64(limitJudged);
+            out.int64(pieceId)
+                    .struct(remainder, SealedPiece::write)
+                    .int64(bytesJudged)
+                    .int64(limitJudged);
         }
 
         public static HistoryTrim read(ByteReader in) {
@@ -109,7 +112,13 @@ public sealed interface Payload {
      * @param limitJudged that limit
      */
     record Trim(
-            long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch, long bytesJudged, long limitJudged) {
+            long partitionId,
+            long startOffset,
+            long bytesBefore,
+            long oldestMillis,
+            int startEpoch,
+            long bytesJudged,
+            long limitJudged) {
         public Trim(long partitionId, long startOffset, long bytesBefore, long oldestMillis, int startEpoch) {
             this(partitionId, startOffset, bytesBefore, oldestMillis, startEpoch, 0, 0);
         }
@@ -120,7 +129,8 @@ public sealed interface Payload {
                     .int64(bytesBefore)
                     .int64(oldestMillis)
                     .int32(startEpoch)
-                    .int64(bytesJudged).int64(limitJudged);
+                    .int64(bytesJudged)
+                    .int64(limitJudged);
         }
 
         public static Trim read(ByteReader in) {

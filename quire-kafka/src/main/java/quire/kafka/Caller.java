@@ -2,6 +2,7 @@ package quire.kafka;
 
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.jspecify.annotations.Nullable;
+import quire.model.Login;
 import quire.model.Tenant;
 import quire.model.TenantId;
 import quire.model.Tenants;
@@ -26,12 +27,14 @@ public record Caller(KafkaPrincipal principal, @Nullable String tenant) {
         final String tenant;
         final long id;
         final Tenants tenants;
+        final @Nullable Login login;
 
         TenantPrincipal(String login, Tenant tenant, Tenants tenants) {
             super(LOGIN, login);
             this.tenant = tenant.name();
             this.id = tenant.id().value();
             this.tenants = tenants;
+            this.login = tenant.login(login);
         }
     }
 
@@ -66,6 +69,18 @@ public record Caller(KafkaPrincipal principal, @Nullable String tenant) {
     public boolean isCurrent() {
         return !(principal instanceof TenantPrincipal known)
                 || known.tenants.idOf(known.tenant).value() == known.id;
+    }
+
+    /**
+     * Whether its tenant lives on, but has been suspended or no longer has this login. A request starts by whatever catalog
+     * the node has, so ask this again after a sync.
+     */
+    public boolean isRevoked() {
+        return principal instanceof TenantPrincipal known
+                && known.login != null
+                && (!known.login.equals(known.tenants.login(known.getName()))
+                        || known.tenants.isSuspended(known.tenant))
+                && isCurrent();
     }
 
     /** Goes by the name alone, so that a refusal says nothing of whether the topic or group exists. */

@@ -89,9 +89,7 @@ public final class KafkaServer implements AutoCloseable {
                 .map(route -> Nudge.addTo(route, broker))
                 .toList();
         port.open(
-                tls == null
-                        ? trusting(new Routes(routes), accounts)
-                        : new Lobby(tls, directory.catalog().tenants(), accounts, routes),
+                tls == null ? trusting(new Routes(routes), accounts) : new Lobby(tls, directory, accounts, routes),
                 tls);
         broker.listen(fetch);
         broker.listen(new Broker.Listener() {

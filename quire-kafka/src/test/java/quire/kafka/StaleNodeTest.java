@@ -1,8 +1,6 @@
 package quire.kafka;
 
 import static java.util.Objects.requireNonNull;
-import quire.model.AdminCommand;
-import quire.model.Topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quire.kafka.TestServer.await;
 
@@ -21,6 +19,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import quire.model.AdminCommand;
+import quire.model.Topic;
 
 /** A node that no controller answers may have missed changes, so it claims nothing to be complete or current. */
 class StaleNodeTest {
@@ -75,7 +75,9 @@ class StaleNodeTest {
         Requests.send(client, ORDERS, 0, Requests.batch("for the topic that has the name now"));
         await("the engine has the write", () -> node.broker.heldAppends() > 0);
 
-        node.broker.administer(List.of(new AdminCommand.DeleteTopic(old.number())), 1000).join();
+        node.broker
+                .administer(List.of(new AdminCommand.DeleteTopic(old.number())), 1000)
+                .join();
         node.broker.holdAppends(false);
 
         assertThat(Requests.outcome(client)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);

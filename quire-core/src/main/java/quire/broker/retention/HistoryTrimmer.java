@@ -82,7 +82,8 @@ final class HistoryTrimmer {
                         location.startEpoch());
         // A piece that keeps all it has says nothing of whether the limit cuts an earlier one.
         boolean isSizeJudged = query.keptBytes() == limits.bytes() && row.retainedBytes() > limits.bytes();
-        var trim = new HistoryTrim(open.id(), remainder, isSizeJudged ? open.bytesEver() : HistoryTrim.UNJUDGED, whole.bytes());
+        var trim = new HistoryTrim(
+                open.id(), remainder, isSizeJudged ? open.bytesEver() : HistoryTrim.UNJUDGED, whole.bytes());
         return new Due<>(open.id(), whole, trim);
     }
 

@@ -57,6 +57,6 @@ public record TrimPoint(long offset, long timeMillis, long bytesBefore, Payload.
                 first.timeMillis(),
                 first.epoch(),
                 bytesBefore > 0 ? everything.bytesBefore() : 0,
- everything.bytesBefore() - bytesBefore);
+                everything.bytesBefore() - bytesBefore);
     }
 }

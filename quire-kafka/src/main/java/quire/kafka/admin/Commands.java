@@ -12,6 +12,7 @@ import org.apache.kafka.common.requests.ApiError;
 import quire.broker.Broker;
 import quire.kafka.RequestContext;
 import quire.kafka.cluster.Directory;
+import quire.kafka.cluster.StaleMetadataException;
 import quire.model.AdminCommand;
 import quire.model.AdminResult;
 
@@ -40,23 +41,37 @@ final class Commands {
     /** Syncs the catalog, lets {@code plan} add its commands, and completes when all have been answered. */
     static CompletableFuture<Void> afterSync(
             Directory directory, RequestContext context, int timeoutMillis, boolean validateOnly, Plan plan) {
-        return directory
-                .sync()
-                .thenComposeAsync(
-                        synced -> {
-                            Commands commands = new Commands(validateOnly);
-                            plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), synced));
-                            return commands.run(directory.broker(), timeoutMillis, context.executor());
-                        },
-                        context.executor());
+        return after(directory.sync(), directory, context, timeoutMillis, validateOnly, plan);
     }
 
-    /** For a plan that doesn't look at the catalog. */
-    static CompletableFuture<Void> withoutSync(
+    /** For a plan that doesn't look at the catalog. A tenant's login is in it, though, so a tenant waits for a sync. */
+    static CompletableFuture<Void> afterLoginCheck(
             Directory directory, RequestContext context, int timeoutMillis, Plan plan) {
+        if (!context.caller().isUnrestricted()) {
+            return after(directory.syncPatiently(), directory, context, timeoutMillis, false, plan);
+        }
         Commands commands = new Commands(false);
         plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), false));
         return commands.run(directory.broker(), timeoutMillis, context.executor());
+    }
+
+    private static CompletableFuture<Void> after(
+            CompletableFuture<Boolean> sync,
+            Directory directory,
+            RequestContext context,
+            int timeoutMillis,
+            boolean validateOnly,
+            Plan plan) {
+        return sync.thenComposeAsync(
+                synced -> {
+                    if (context.caller().isRevoked()) {
+                        throw new StaleMetadataException("its login has been revoked");
+                    }
+                    Commands commands = new Commands(validateOnly);
+                    plan.addTo(commands, new SyncedTopics(directory.seenBy(context.caller()), synced));
+                    return commands.run(directory.broker(), timeoutMillis, context.executor());
+                },
+                context.executor());
     }
 
     /** @param check gives the command, or throws the {@link ApiException} to answer with */

@@ -32,7 +32,7 @@ record SyncedTopics(Directory directory, boolean synced) {
         return directory.catalog().topic(name) != null;
     }
 
-    private void requireController() {
+    void requireController() {
         if (!synced) {
             // Admin clients retry after this one, by way of another node if need be.
             throw Errors.NOT_CONTROLLER.exception("No controller answered, and nothing was changed.");

@@ -63,7 +63,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
                 .filter(name -> config.newTopics().autoCreate() && isLegalName(name) && !InternalTopics.contains(name))
                 .<AdminCommand>map(name -> creation(name, config.newTopics().partitions(), Map.of(), caller))
                 .toList();
-        if (commands.isEmpty()) {
+        if (commands.isEmpty() || caller.isRevoked()) {
             return CompletableFuture.completedFuture(true);
         }
         return directory
@@ -92,7 +92,7 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
         // The controller judges a real creation, but a dry run is judged by the catalog here.
         var done = request.validateOnly()
                 ? Commands.afterSync(directory, context, request.timeoutMs(), true, plan)
-                : Commands.withoutSync(directory, context, request.timeoutMs(), plan);
+                : Commands.afterLoginCheck(directory, context, request.timeoutMs(), plan);
         return done.thenApply(_ -> response);
     }
 
@@ -106,6 +106,9 @@ public record TopicAdmin(Directory directory, KafkaConfig config) {
         if (topic.replicationFactor() != -1 && topic.replicationFactor() != JournalRow.COPIES) {
             throw Errors.INVALID_REPLICATION_FACTOR.exception(
                     "Every topic has %d replicas. Ask for that many, or for -1.".formatted(JournalRow.COPIES));
+        }
+        if (!caller.isUnrestricted()) {
+            topics.requireController();
         }
         if (request.validateOnly() && topics.isTaken(topic.name())) {
             throw Errors.TOPIC_ALREADY_EXISTS.exception("Topic '%s' already exists.".formatted(topic.name()));

@@ -42,6 +42,7 @@ final class Guest implements Visitor {
     private Caller caller = Caller.NOBODY;
     private int requestsAsStranger;
     private long tenantsVersionChecked = -1;
+    private long tenantsVersionAtHandshake;
     private boolean bare;
     private boolean gone;
 
@@ -116,6 +117,7 @@ final class Guest implements Visitor {
             conversation = new ScramConversation(
                     mechanism.equals(Scram.SHA_256.mechanism()) ? Scram.SHA_256 : Scram.SHA_512, lobby.logins, from);
         }
+        tenantsVersionAtHandshake = lobby.tenants.version();
         bare = error == Errors.NONE && exchange.version() == 0;
         exchange.reply(
                 new SaslHandshakeResponseData().setErrorCode(error.code()).setMechanisms(MECHANISMS));
@@ -148,18 +150,34 @@ final class Guest implements Visitor {
             case Conversation.Challenge(byte[] bytes) -> goOn(exchange, bytes);
             case Conversation.Accepted(Login accepted, byte[] bytes) when admit(accepted) -> goOn(exchange, bytes);
             case Conversation.Refused(var verdict)
-            when verdict == Logins.Verdict.WRONG && !bare ->
-                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "Wrong login or password.");
+            when verdict == Logins.Verdict.WRONG && !bare -> refuseIfCertain(exchange, "Wrong login or password.");
             case Conversation.Refused(var verdict)
             when verdict == Logins.Verdict.SUSPENDED && !bare ->
-                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, "An operator has suspended this tenant.");
-            default -> {
-                // Clients give up for good after an error, but try again after a close, and these refusals pass. A bare
-                // login has no way to carry an error.
-                exchange.finishWithoutReply();
-                exchange.dismissClient();
-            }
+                refuseIfCertain(exchange, "An operator has suspended this tenant.");
+            // These refusals pass, and a bare login has no way to carry an error.
+            default -> hangUp(exchange);
         }
+    }
+
+    /** The catalog here may lack a login, a password or a resumption that has been confirmed. */
+    private void refuseIfCertain(Exchange exchange, String message) {
+        lobby.directory
+                .sync()
+                .thenAcceptAsync(
+                        synced -> {
+                            if (synced && lobby.tenants.version() == tenantsVersionAtHandshake) {
+                                refuse(exchange, Errors.SASL_AUTHENTICATION_FAILED, message);
+                            } else {
+                                hangUp(exchange);
+                            }
+                        },
+                        exchange.loop());
+    }
+
+    /** Clients give up for good after an error, but try again after a close. */
+    private static void hangUp(Exchange exchange) {
+        exchange.finishWithoutReply();
+        exchange.dismissClient();
     }
 
     private boolean admit(Login accepted) {

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 import quire.kafka.Caller;
+import quire.kafka.cluster.Directory;
 import quire.kafka.net.Endpoint;
 import quire.kafka.net.Exchange;
 import quire.kafka.net.Route;
@@ -25,15 +26,17 @@ import quire.security.admission.Stranger;
 public final class Lobby implements Visitor.Reception {
     private static final int MAX_FRAME_BYTES = 1024;
 
+    final Directory directory;
     final Logins logins;
     final Tenants tenants;
     final Routes forMembers;
     final Routes forStrangers;
     private final Accounts accounts;
 
-    public Lobby(Tls tls, Tenants tenants, Accounts accounts, List<Route> routes) {
+    public Lobby(Tls tls, Directory directory, Accounts accounts, List<Route> routes) {
+        this.directory = directory;
+        this.tenants = directory.catalog().tenants();
         this.logins = new Logins(tls, tenants);
-        this.tenants = tenants;
         this.accounts = accounts;
         Route handshake = login(
                 ApiKeys.SASL_HANDSHAKE, (exchange, body) -> guestOf(exchange).choose(exchange, body));

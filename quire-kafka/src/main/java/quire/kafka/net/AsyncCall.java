@@ -69,6 +69,10 @@ final class AsyncCall {
                 exchange.loop().execute(() -> exchange.giveUp(stale.toString()));
                 return;
             }
+            if (exchange.context().caller().isRevoked()) {
+                exchange.loop().execute(() -> exchange.giveUp("its login has been revoked"));
+                return;
+            }
             Runnable reply = () -> unlessAbandoned(() -> reply(failure == null ? response : errorReply(failure)));
             if (!exchange.isLarge()) {
                 exchange.loop().execute(reply);

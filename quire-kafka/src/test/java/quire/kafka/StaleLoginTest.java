@@ -1,0 +1,160 @@
+package quire.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quire.model.Change;
+import quire.model.Login;
+import quire.model.Tenant;
+import quire.model.Topic;
+import quire.security.Verifier;
+
+/** A node that has been paused or cut off knows the logins as they were, and learns better only by a sync. */
+class StaleLoginTest {
+    enum Ending {
+        REVOKED,
+        NEW_PASSWORD,
+        SUSPENDED
+    }
+
+    private final SecureServer node = new SecureServer();
+    private final InMemoryBroker broker = node.broker;
+    private final RawClient member = node.connectAs("acme");
+    private final RawClient stranger = node.connect();
+    private final Topic orders = broker.createTopic("acme.orders", 1);
+    private final CompletableFuture<Boolean> sync = new CompletableFuture<>();
+
+    StaleLoginTest() throws IOException {
+        broker.synced = sync;
+    }
+
+    @AfterEach
+    void close() {
+        member.close();
+        stranger.close();
+        node.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLoginThatTheSyncShowsToHaveEndedDeletesNoTopic(Ending ending) {
+        assertNothingComesOf(request(ApiKeys.DELETE_TOPICS, orders.name(), 5), 5, ending);
+    }
+
+    @Test
+    void norCreatesOne() {
+        assertNothingComesOf(request(ApiKeys.CREATE_TOPICS, "acme.late", 7), 7, Ending.REVOKED);
+    }
+
+    @Test
+    void norMentionsOneIntoBeing() {
+        var request = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("acme.late")));
+        assertNothingComesOf(request, 12, Ending.REVOKED);
+    }
+
+    @Test
+    void norListsThem() {
+        assertNothingComesOf(new MetadataRequestData().setTopics(null), 12, Ending.REVOKED);
+    }
+
+    @Test
+    void aTenantCreatesNothingWhileItsLoginCannotBeChecked() {
+        sync.complete(false);
+
+        ApiMessage reply = member.call(request(ApiKeys.CREATE_TOPICS, "acme.late", 7), ApiMessage.class);
+
+        assertThat(SecureServer.errorsIn(reply)).containsExactly(Errors.NOT_CONTROLLER);
+        assertThat(broker.cluster().catalog().topicsOf("acme")).containsExactly(orders);
+    }
+
+    @Test
+    void noPasswordIsCalledWrongWithoutAController() {
+        sync.complete(false);
+
+        beginLogin("a newer password");
+
+        assertThat(stranger.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void norIsOneThatTheSyncBrings() {
+        beginLogin("a newer password");
+        awaitSync();
+        end(Ending.NEW_PASSWORD);
+        sync.complete(true);
+
+        assertThat(stranger.isClosedByServer()).isTrue();
+        try (RawClient again = node.connect()) {
+            assertThat(SecureServer.logIn(again, "acme", "a newer password")).isEqualTo(Errors.NONE);
+        }
+    }
+
+    @Test
+    void norIsATenantCalledSuspendedThatMayHaveBeenResumed() {
+        end(Ending.SUSPENDED);
+        sync.complete(false);
+
+        beginLogin(SecureServer.PASSWORD);
+
+        assertThat(stranger.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void aRightPasswordNeedsNoController() {
+        assertThat(SecureServer.logIn(stranger, "acme", SecureServer.PASSWORD)).isEqualTo(Errors.NONE);
+    }
+
+    private void assertNothingComesOf(ApiMessage request, int version, Ending ending) {
+        member.send(request, version);
+        awaitSync();
+        end(ending);
+        sync.complete(true);
+
+        assertThat(member.isClosedByServer()).isTrue();
+        assertThat(broker.ask(() -> broker.cluster().catalog().topicsOf("acme")).join())
+                .containsExactly(orders);
+    }
+
+    private static ApiMessage request(ApiKeys key, String topic, int version) {
+        return Trespasses.request(key, new Trespasses.Target(topic, Uuid.ZERO_UUID, ""), version);
+    }
+
+    private void beginLogin(String password) {
+        SecureServer.choose(stranger, "PLAIN");
+        stranger.send(new SaslAuthenticateRequestData().setAuthBytes(("\0acme\0" + password).getBytes(UTF_8)));
+    }
+
+    private void awaitSync() {
+        TestServer.await("the request waits for the controller", () -> broker.syncsAsked.get() > 0);
+    }
+
+    private void end(Ending ending) {
+        Tenant row = requireNonNull(broker.cluster().catalog().tenants().named("acme"));
+        switch (ending) {
+            case REVOKED -> broker.putTenant("acme", List.of(), Map.of());
+            case NEW_PASSWORD ->
+                broker.putTenant(
+                        "acme",
+                        List.of(new Login(
+                                "acme", Verifier.of("a newer password").encode())),
+                        Map.of());
+            case SUSPENDED -> broker.change(new Change.PutTenant(row.withSuspension(true)));
+        }
+    }
+}
