@@ -167,7 +167,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-piece-in-a-forgotten-journal](a-piece-in-a-forgotten-journal.md): a slow audit could end a hot journal's leader
 - [a-deleted-name-that-was-forgotten](a-deleted-name-that-was-forgotten.md): a name is forgotten only once every leader has heard of its deletion
 - [default-clients-and-a-frozen-leader](default-clients-and-a-frozen-leader.md): no node can end the client's wait, so a front door does
-- [a-deposed-leader-serves-deleted-messages](a-deposed-leader-serves-deleted-messages.md): still open; a fetch isn't confirmed with the followers
+- [a-deposed-leader-serves-deleted-messages](a-deposed-leader-serves-deleted-messages.md): a fetch is now confirmed by a commit, the followers or the controller
 - [faults-that-were-missing](faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
 - [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
 - [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)

@@ -1,7 +1,8 @@
 package quire.broker;
 
 /**
- * The offsets are -1 unless the outcome is OK. A repeated batch is OK, with the offset that the original got.
+ * The offsets are -1 unless the outcome is OK. A repeated batch is OK, with the offset that the original got. Its start
+ * offset is -1 too if the node can't show that it still leads.
  *
  * @param searchedBytes how much was read in search of that original
  * @param earlyInEpoch the leader epoch in which the batch was refused as early, or {@link Broker#NO_EPOCH}

@@ -32,6 +32,11 @@ public interface Broker {
     @Nullable
     LedJournal led(int journal);
 
+    /** Marks the present, for {@link LedJournal#hasLedSince}. It is a count of this node's doings, and owes nothing to a clock. */
+    default long moment() {
+        return 0;
+    }
+
     /** Whether {@link #cluster} names this node as the journal's leader, but is probably wrong and won't be put right. */
     default boolean hasStoodDown(int journal) {
         return servingState() == ServingState.ADRIFT

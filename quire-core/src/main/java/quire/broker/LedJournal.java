@@ -17,8 +17,8 @@ import quire.storage.BatchInfo;
  *
  * <p>A partition is named by its open piece, but the answers are for the whole partition, wherever its earlier pieces lie.
  *
- * <p>Whatever it shows is committed, so is safe to serve even if this node has been deposed without knowing. But it may
- * then be behind: {@link #confirm} must come before any answer that says where a partition ends or starts.
+ * <p>Whatever it shows is committed. But if this node has been deposed without knowing, its successor may have added to that, or
+ * deleted it. So {@link #confirm} must come before any answer that has messages, or says where a partition ends or starts.
  */
 public interface LedJournal {
     /** Clients see it shifted, as {@link Route#clientEpoch} says. So are all the other epochs here. */
@@ -55,6 +55,14 @@ public interface LedJournal {
      * round trip to the followers.
      */
     CompletableFuture<Boolean> confirm();
+
+    /**
+     * Whether a commit, or anybody's confirmation, has already shown that this node still led the journal at some time after
+     * that {@link Broker#moment}. False says nothing.
+     */
+    default boolean hasLedSince(long moment) {
+        return false;
+    }
 
     /**
      * Whole batches from memory, beginning with the one that holds the offset, even if it exceeds {@code maxBytes}.

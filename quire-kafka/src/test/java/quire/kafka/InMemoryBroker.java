@@ -84,6 +84,8 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
     public volatile CompletableFuture<Boolean> synced = CompletableFuture.completedFuture(true);
     /** What {@link LedJournal#confirm} answers. */
     public volatile CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
+    /** Takes its place for the journals that are led in these epochs. */
+    final Map<Integer, CompletableFuture<Boolean>> confirmedByEpoch = new ConcurrentHashMap<>();
     /** Runs at each call of {@link #cluster}, so that a test can make something happen halfway through a request. */
     public volatile Runnable beforeMetadataIsRead = () -> {};
     /** Makes every read take the path that a backlog takes. */

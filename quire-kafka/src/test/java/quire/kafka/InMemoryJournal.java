@@ -102,7 +102,7 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
 
     @Override
     public CompletableFuture<Boolean> confirm() {
-        return broker.confirmed.thenCompose(answer -> broker.ask(() -> answer));
+        return broker.confirmedByEpoch.getOrDefault(epoch, broker.confirmed).thenCompose(answer -> broker.ask(() -> answer));
     }
 
     @Override

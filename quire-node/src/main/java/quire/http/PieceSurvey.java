@@ -1,12 +1,17 @@
 package quire.http;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quire.broker.Broker;
@@ -65,7 +70,7 @@ record PieceSurvey(NodeView node) {
         }
     }
 
-    /** Has only the partitions that are served here. */
+    /** Has only the partitions that are served here. Blocks until that is confirmed, since a deposed leader would list deleted messages. */
     PiecesReport ofThisNode(long topicNumber) {
         Broker broker = node.broker();
         Topic topic = broker.cluster().catalog().topic(topicNumber);
@@ -73,12 +78,16 @@ record PieceSurvey(NodeView node) {
             throw new ApiException(ApiException.NOT_FOUND, "this node knows of no such topic");
         }
         List<Partition> served = new ArrayList<>();
+        Map<Integer, CompletableFuture<Boolean>> confirmations = new HashMap<>();
+        Map<Integer, LedJournal> led = new HashMap<>();
         for (int index = 0; index < topic.partitionCount(); index++) {
             Route route = broker.cluster().catalog().routeOf(topic, index);
-            if (broker.led(route.journal()) instanceof LedJournal journal && journal.serves(route)) {
+            if (led.computeIfAbsent(route.journal(), broker::led) instanceof LedJournal journal && journal.serves(route)) {
+                confirmations.computeIfAbsent(route.journal(), _ -> journal.confirm().completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS));
                 served.add(partition(index, route, pieces(journal, route)));
             }
         }
+        served.removeIf(partition -> !requireNonNull(confirmations.get(partition.journal())).join());
         return new PiecesReport(topic.name(), served);
     }
 

@@ -116,6 +116,11 @@ public final class Attempt {
     }
 
     /** How much its leader read in search of its original. */
+    /** Where the answer said that the partition starts. */
+    public long toldStartOffset() {
+        return requireNonNull(result).startOffset();
+    }
+
     public long searchedBytes() {
         awaitOutcome();
         return requireNonNull(result).searchedBytes();

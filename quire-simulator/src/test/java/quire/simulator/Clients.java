@@ -79,7 +79,13 @@ final class Clients {
         if (dice < 60) {
             repeat(() -> partition.produceVia(node, text()));
         } else if (dice < 80) {
-            partition.readVia(node, offset, (int) world.between(1, 20_000));
+            var fetch = leader.fetch(offset, (int) world.between(1, 20_000));
+            if (dice < 75) {
+                fetch.get();
+            } else {
+                // A parked fetch.
+                world.after((dice - 74) * 20 * World.MILLI, fetch::get);
+            }
         } else if (dice < 99) {
             partition.latestOffsetVia(node);
             partition.epochEndVia(node, leader.epoch() - (99 - dice) % leader.epoch());

@@ -6,10 +6,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import quire.broker.Broker;
 import quire.broker.EpochEnd;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.model.CommittedBatch;
+import quire.model.JournalRow;
 import quire.model.Route;
 import quire.storage.BatchInfo;
 
@@ -58,6 +61,46 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                     }
                 })
                 .thenApply(batches -> batches.stream().map(Attempt::textIn).toList());
+    }
+
+    /**
+     * Notes that a fetch has arrived. What it returns reads, and then shows as the front end does that the node has led since. The
+     * result is empty if it can't. Whatever is served must still have been retained on arrival.
+     */
+    Supplier<CompletableFuture<Optional<List<String>>>> fetch(long offset, int maxBytes) {
+        Broker broker = node.broker();
+        long arrival = broker.moment();
+        long startBefore = history().startOffset();
+        return () -> {
+            // The front end looks the route up afresh for each read.
+            if (!stillLeads() || !led.serves(route) || !partition.routeAt(node).equals(route)) {
+                return CompletableFuture.completedFuture(Optional.empty());
+            }
+            long start = startOffset();
+            return read(offset, maxBytes)
+                    .thenCompose(texts -> hasLedSince(broker, arrival).thenApply(leads -> {
+                        boolean isStale = start < startBefore || (!texts.isEmpty() && offset < startBefore);
+                        if (leads && isStale && partition.keepsPromises() && !partition.isDeleted()) {
+                            throw world().violation(
+                                    "%s served offset %d of %s as starting at %d, though it started at %d",
+                                    node, offset, partition, start, startBefore);
+                        }
+                        world().reachIf(isStale, Situation.FETCH_OF_WHAT_A_SUCCESSOR_DELETED);
+                        return leads ? Optional.of(texts) : Optional.empty();
+                    }));
+        };
+    }
+
+    private CompletableFuture<Boolean> hasLedSince(Broker broker, long moment) {
+        if (led.hasLedSince(moment)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return led.confirm().thenCompose(leads -> leads
+                ? CompletableFuture.completedFuture(true)
+                : broker.sync().thenApply(synced -> {
+                    JournalRow row = broker.cluster().topology().journal(route.journal());
+                    return synced && row.leader() == node.id() && row.epoch() == led.epoch();
+                }));
     }
 
     private static List<byte[]> split(ByteBuffer buffer) {

@@ -281,16 +281,25 @@ public final class SimulatedPartition {
         var arrival = connection.arrived(id, batch);
         world.note(() -> Trace.DETAIL + attempt + " is sent, having gone back in epoch " + arrival.wentBackInEpoch());
         int wentBackInEpoch = isKafkajs ? Broker.CANNOT_GO_BACK : arrival.wentBackInEpoch();
+        long startBefore = history.startOffset();
         node.broker().produce(lastKnownTopic, index, batch, wentBackInEpoch, isKafkajs, result -> {
             arrival.answered(result);
             world.note(() -> Trace.DETAIL + attempt + " in journal " + journal() + ": " + result);
             cluster.invariants.onAnswer(attempt, result);
+            if (result.startOffset() >= 0 && result.startOffset() < startBefore && keepsPromises() && !isDeleted()) {
+                throw world.violation("%s was answered with %s, though the start was %d", attempt, result, startBefore);
+            }
             onAnswer.accept(attempt);
         });
         return attempt;
     }
 
-    /** Reads as the front end does, from a node that claims to lead. Fails if the data is damaged, or out of reach. */
+    /** Reads and confirms as the front end does, at a node that claims to lead. Empty if that refuses. May fail like a read. */
+    public CompletableFuture<Optional<List<String>>> fetchVia(SimulatedNode node, long offset, int maxBytes) {
+        return via(node).fetch(offset, maxBytes).get();
+    }
+
+    /** Reads what a node that claims to lead has, without confirming that it does. Fails if the data is damaged, or out of reach. */
     public CompletableFuture<List<String>> readVia(SimulatedNode node, long offset, int maxBytes) {
         return via(node).read(offset, maxBytes);
     }

@@ -5,6 +5,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import quire.broker.AppendResult;
+import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.broker.status.Telemetry;
 import quire.storage.Replica;
@@ -12,9 +13,10 @@ import quire.storage.Replica;
 /** One leader's writes that are appended but not committed, and the part of the node's window that they hold. */
 final class InFlightWrites {
     /** Answered once the log is committed up to {@code end}. */
-    private record Appended(ProducedBatch write, long end, long baseOffset, long admittedNanos) {}
+    private record Appended(ProducedBatch write, long end, long baseOffset, boolean isRepeat, long admittedNanos) {}
 
     private final Replica replica;
+    private final LedJournal led;
     private final InFlightWindow window;
     private final LongConsumer commitDelays;
     private final BooleanSupplier isDiskBacklogged;
@@ -26,6 +28,7 @@ final class InFlightWrites {
 
     InFlightWrites(
             Replica replica,
+            LedJournal led,
             InFlightWindow window,
             LongConsumer commitDelays,
             BooleanSupplier isDiskBacklogged,
@@ -33,6 +36,7 @@ final class InFlightWrites {
             Telemetry telemetry,
             LongConsumer ackLatencies) {
         this.replica = replica;
+        this.led = led;
         this.window = window;
         this.commitDelays = commitDelays;
         this.isDiskBacklogged = isDiskBacklogged;
@@ -49,11 +53,19 @@ final class InFlightWrites {
         return window.hasRoomFor(tenant);
     }
 
-    /** A repeat waits like its original, which may not have committed yet. */
     void await(ProducedBatch write, long baseOffset) {
+        await(write, baseOffset, false);
+    }
+
+    /** It waits like its original, which may not have committed yet. */
+    void awaitRepeat(ProducedBatch write, long baseOffset) {
+        await(write, baseOffset, true);
+    }
+
+    private void await(ProducedBatch write, long baseOffset, boolean isRepeat) {
         window.take(write.topic().tenant(), write.cost());
         appendedCost += write.cost();
-        appended.add(new Appended(write, replica.end(), baseOffset, nanos.getAsLong()));
+        appended.add(new Appended(write, replica.end(), baseOffset, isRepeat, nanos.getAsLong()));
     }
 
     void answerCommitted() {
@@ -67,12 +79,12 @@ final class InFlightWrites {
             long tookNanos = nowNanos - done.write().arrivedNanos();
             telemetry.acknowledged(done.write().topic().tenant(), done.write().batch(), tookNanos);
             ackLatencies.accept(tookNanos);
-            done.write()
-                    .done()
-                    .accept(new AppendResult(
-                            Outcome.OK,
-                            done.baseOffset(),
-                            replica.state().firstRetainedOffset(done.write().pieceId())));
+            if (done.isRepeat()) {
+                Repeats.acknowledge(led, done.write(), done.baseOffset());
+            } else {
+                long startOffset = replica.state().firstRetainedOffset(done.write().pieceId());
+                done.write().done().accept(new AppendResult(Outcome.OK, done.baseOffset(), startOffset));
+            }
         }
     }
 

@@ -84,8 +84,7 @@ final class OutOfSequenceWrites {
     }
 
     private void confirm(ProducedBatch write, byte[] original) {
-        long startOffset = led.startOffset(write.pieceId());
-        write.done().accept(new AppendResult(Outcome.OK, Batches.baseOffset(original), startOffset));
+        Repeats.acknowledge(led, write, Batches.baseOffset(original));
     }
 
     boolean isNotInLog(ProducedBatch write) {

@@ -97,7 +97,7 @@ public final class WritePath {
         var sender = new Sequencer.Sender(
                 isOldest, write.reusesSequences(), outOfSequence.isNotInLog(write), outOfSequence.recalled(write));
         switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId(), sender)) {
-            case Sequencer.Repeat(long baseOffset) -> inFlight.await(write, baseOffset);
+            case Sequencer.Repeat(long baseOffset) -> inFlight.awaitRepeat(write, baseOffset);
             case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat, this::submitAgain);
             case Sequencer.MayBeLate(long endOffset) -> outOfSequence.answerIfLate(write, endOffset, this::submitAgain);
             case Sequencer.MayBeForgotten(var stretches) -> outOfSequence.recall(write, stretches, this::submitAgain);

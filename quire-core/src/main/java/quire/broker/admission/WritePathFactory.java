@@ -57,7 +57,7 @@ public final class WritePathFactory {
                 new Sequencer(journal.replica().state()),
                 catalog,
                 space,
-                inFlightWrites(journal),
+                inFlightWrites(journal, view),
                 new OutOfSequenceWrites(view, searches, telemetry),
                 settleSoon,
                 telemetry,
@@ -74,10 +74,11 @@ public final class WritePathFactory {
     }
 
     /** A hot journal's delays are mostly its wait for a link, which says nothing of what anyone else feels. */
-    private InFlightWrites inFlightWrites(LocalJournal journal) {
+    private InFlightWrites inFlightWrites(LocalJournal journal, LedJournal view) {
         boolean isHot = journal.row().kind() == JournalKind.HOT;
         return new InFlightWrites(
                 journal.replica(),
+                view,
                 isHot ? hotWindow : quietWindow,
                 isHot ? _ -> {} : this::onQuietCommit,
                 isDiskBacklogged,

@@ -415,6 +415,11 @@ public final class Engine implements Broker {
     }
 
     @Override
+    public long moment() {
+        return led.moment();
+    }
+
+    @Override
     public Map<Integer, CompletableFuture<Void>> suspects() {
         return suspects.open();
     }

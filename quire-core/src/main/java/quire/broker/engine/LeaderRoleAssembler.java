@@ -15,6 +15,7 @@ import quire.broker.read.BacklogReads;
 import quire.broker.read.LeaderView;
 import quire.broker.read.PartitionReads;
 import quire.broker.replica.LeaderLog;
+import quire.broker.replica.LeadershipProofs;
 import quire.broker.replica.LocalJournal;
 import quire.broker.retention.HistoryDeletions;
 import quire.broker.retention.TrimRelay;
@@ -73,7 +74,8 @@ final class LeaderRoleAssembler implements LeaderRoleFactory {
         var takeover = new TakeoverTimer(journal, host::elapsedNanos, telemetry);
         var leader =
                 new JournalLeader(journal.row(), journal.topology(), journal.replica(), journal.clock(), surroundings);
-        var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), settleSoon);
+        var proofs = new LeadershipProofs(journal.replica().committedEnd(), led::nextMoment);
+        var log = new LeaderLog(leader, journal.replica(), journal.row().epoch(), proofs, settleSoon);
         var reads = new PartitionReads(journal.replica(), backlogReads, history);
         var deletions = new HistoryDeletions(journal, log, trimRelay);
         var view =

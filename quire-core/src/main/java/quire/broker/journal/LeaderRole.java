@@ -84,6 +84,7 @@ public final class LeaderRole {
     }
 
     void onApplied(Entry entry) {
+        log.proofs().onCommitted(entry.position());
         if (log.isServing() && entry.payload() instanceof Payload.Batch batch) {
             writes.onApplied(entry, batch);
             committed.add(batch.bytes().length);
@@ -112,7 +113,7 @@ public final class LeaderRole {
             writes.answerCommitted();
         }
         log.answerWaiters();
-        leader().sendNews();
+        log.sendNews();
         probe.observe();
         log.resignIfDrained();
         return writes.hasWaiting();

@@ -120,6 +120,11 @@ public final class LeaderView implements LedJournal {
     }
 
     @Override
+    public boolean hasLedSince(long moment) {
+        return log.proofs().hasLedSince(moment);
+    }
+
+    @Override
     public @Nullable ByteBuffer readFresh(long pieceId, long offset, int maxBytes, IntFunction<ByteBuffer> allocator) {
         return reads.readFresh(pieceId, offset, maxBytes, allocator);
     }

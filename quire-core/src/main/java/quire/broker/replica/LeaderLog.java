@@ -27,6 +27,7 @@ public final class LeaderLog implements ControlLog {
     private final JournalLeader leader;
     private final Replica replica;
     private final int epoch;
+    private final LeadershipProofs proofs;
     private final Runnable settleSoon;
     private final ArrayDeque<Waiter> controlEntries = new ArrayDeque<>();
     private final ArrayDeque<Waiter> confirmations = new ArrayDeque<>();
@@ -41,10 +42,11 @@ public final class LeaderLog implements ControlLog {
     private int successor = JournalRow.NOBODY;
     private int handoverTicksLeft;
 
-    public LeaderLog(JournalLeader leader, Replica replica, int epoch, Runnable settleSoon) {
+    public LeaderLog(JournalLeader leader, Replica replica, int epoch, LeadershipProofs proofs, Runnable settleSoon) {
         this.leader = leader;
         this.replica = replica;
         this.epoch = epoch;
+        this.proofs = proofs;
         this.settleSoon = settleSoon;
     }
 
@@ -60,6 +62,11 @@ public final class LeaderLog implements ControlLog {
 
     public JournalLeader leader() {
         return leader;
+    }
+
+    /** Any thread may call it. */
+    public LeadershipProofs proofs() {
+        return proofs;
     }
 
     public boolean isServing() {
@@ -97,8 +104,13 @@ public final class LeaderLog implements ControlLog {
         if (over || isStuck()) {
             result.complete(false);
         } else {
-            confirmations.add(
-                    new Waiter(leader.requestConfirmation(), outcome -> result.complete(outcome == Outcome.OK)));
+            Runnable prove = proofs.beforeConfirmation();
+            confirmations.add(new Waiter(leader.requestConfirmation(), outcome -> {
+                if (outcome == Outcome.OK) {
+                    prove.run();
+                }
+                result.complete(outcome == Outcome.OK);
+            }));
             settleSoon.run();
         }
     }
@@ -122,6 +134,11 @@ public final class LeaderLog implements ControlLog {
     public void answerWaiters() {
         release(controlEntries, replica.committedEnd(), Outcome.OK);
         release(confirmations, leader.confirmedRound(), Outcome.OK);
+    }
+
+    public void sendNews() {
+        proofs.beforeSending(replica.end());
+        leader.sendNews();
     }
 
     public void handOverTo(int preferred) {

@@ -13,6 +13,7 @@ import quire.kafka.cluster.Directory;
 import quire.kafka.cluster.Location;
 import quire.kafka.cluster.PartitionRef;
 import quire.kafka.net.Exchange;
+import quire.kafka.net.Loop;
 import quire.kafka.quota.ConnectionAllowance;
 import quire.model.Route;
 import quire.model.Topic;
@@ -120,12 +121,17 @@ final class Draft {
             return;
         }
         Portion portion = portionOf(cursor);
+        portion.source = here;
         portion.startOffset = start;
         portion.nextOffset = next;
+        if (cursor.offset < start) {
+            // Any that it has were gathered before the deletion, perhaps in a leadership that nobody will now confirm.
+            portion.discardRecords();
+        }
         if (needsCheck) {
             checks = checks == null ? new DivergenceChecks(session.directory) : checks;
             checks.add(portion, here);
-        } else if (portion.readOffset < start || portion.readOffset > next) {
+        } else if (cursor.offset < start || portion.readOffset > next) {
             doubtful.add(portion);
         } else if (portion.readOffset < next) {
             harvest.gather(portion, here);
@@ -191,6 +197,20 @@ final class Draft {
         }
     }
 
+    /** Null if the reply can go at once. Otherwise nothing may be examined any more, and {@link #refuseUnconfirmed} is next. */
+    @Nullable
+    Confirmations confirmLeadership(long arrival, Loop loop) {
+        return Confirmations.ask(portions, arrival, session.directory, loop);
+    }
+
+    void refuseUnconfirmed(Confirmations confirmations) {
+        for (Portion portion : portions) {
+            if (!portion.isRefused() && portion.source != null && confirmations.isInDoubt(portion.source)) {
+                fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+            }
+        }
+    }
+
     private void fail(Portion portion, Errors error) {
         portion.error = error;
         portion.discardRecords();
@@ -214,7 +234,10 @@ final class Draft {
         return FetchReplies.of(portions, sessionId, exchange.version(), session.directory);
     }
 
-    /** The reply to a full fetch may leave out no partition, so it repeats what the client last heard, if anything. */
+    /**
+     * The reply to a full fetch may leave out no partition, so it repeats the end that the client last heard, if any. It gives
+     * no start, which may have moved.
+     */
     private void putOffEarlyCursors() {
         for (Cursor cursor : early) {
             boolean isListedAsEmpty =
@@ -224,9 +247,7 @@ final class Draft {
             } else if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
                 session.enqueue(cursor);
                 if (full && cursor.toldNextOffset >= 0) {
-                    Portion unchanged = portionOf(cursor);
-                    unchanged.startOffset = cursor.toldStartOffset;
-                    unchanged.nextOffset = cursor.toldNextOffset;
+                    portionOf(cursor).nextOffset = cursor.toldNextOffset;
                 } else if (full) {
                     fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
                 }

@@ -43,6 +43,7 @@ final class Poll implements Runnable {
     private final Exchange exchange;
     private final Loop loop;
     private final int sessionId;
+    private final long arrival;
 
     private final boolean keepCursors;
     private final int minBytes;
@@ -75,6 +76,7 @@ final class Poll implements Runnable {
         this.session = session;
         this.exchange = exchange;
         this.sessionId = sessionId;
+        arrival = session.directory.broker().moment();
 
         this.keepCursors = keepCursors;
         loop = exchange.loop();
@@ -165,7 +167,7 @@ final class Poll implements Runnable {
         } else if (harvest.isStarved() && !due) {
             waitForMemory();
         } else if (due || harvest.sizeBytes() >= minBytes || harvest.shouldNotWait()) {
-            answer();
+            confirmAndAnswer(draft);
         } else {
             if (draft.hasEarlyCursors() && earlyDeadline == null) {
                 earlyDeadline = new Alarms.Alarm(this::giveUpOnArrivals);
@@ -234,6 +236,23 @@ final class Poll implements Runnable {
                     }
                 },
                 onLoop);
+    }
+
+    /** Only now, so that a fetch asks nobody while it is parked, and profits from all who did. */
+    private void confirmAndAnswer(Draft draft) {
+        if (draft.confirmLeadership(arrival, loop) instanceof Confirmations confirmations) {
+            become(State.BUSY);
+            confirmations.settled().thenRun(() -> loop.execute(() -> answerIfWaiting(confirmations)));
+        } else {
+            answer();
+        }
+    }
+
+    private void answerIfWaiting(Confirmations confirmations) {
+        if (state == State.BUSY) {
+            draft().refuseUnconfirmed(confirmations);
+            answer();
+        }
     }
 
     private void answer() {

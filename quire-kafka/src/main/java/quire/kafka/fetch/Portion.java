@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
+import quire.kafka.cluster.Location;
 import quire.kafka.net.PooledRecords;
 
 /** What one reply will say of one partition. */
@@ -18,6 +19,9 @@ final class Portion {
     long nextOffset = -1;
     /** Where the records gathered so far end. */
     long readOffset;
+
+    /** Where the offsets were last read. Null if they weren't. */
+    Location.@Nullable Here source;
 
     /** Waiting for a read from disk: its own, or that of a partition ahead of it. */
     boolean isDeferred;
