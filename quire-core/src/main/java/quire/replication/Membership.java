@@ -19,6 +19,7 @@ final class Membership {
     private static final int MAX_LAG_TICKS = Ticks.ofMillis(1200);
 
     private static final int MAX_SILENT_TICKS = Ticks.ofMillis(2000);
+    private static final int LATELY_TICKS = Ticks.ofMillis(3000);
     private static final int REPEAT_TICKS = 5;
 
     private final InSyncSet set;
@@ -65,6 +66,11 @@ final class Membership {
                 }
             }
             progress.tick(othersEnd, othersRound, MAX_LAG_TICKS + REPEAT_TICKS);
+        }
+        for (FollowerFeed feed : feeds.values()) {
+            if (feed.progress.silentTicks > MAX_LAG_TICKS && isLagging(feed.progress)) {
+                feed.progress.latelySilentUntilTick = tick + LATELY_TICKS;
+            }
         }
         feeds.values().forEach(feed -> gate.observe(feed, set.awaited().contains(feed.progress.member)));
         review(topology);
@@ -121,7 +127,20 @@ final class Membership {
         long healthy = followers.stream()
                 .filter(follower -> !follower.isDiskFull() && !isLagging(follower))
                 .count();
-        return cutOff || ((own.isDiskFull() || isLagging(own)) && healthy >= JournalRow.MIN_COPIES);
+        return cutOff
+                || losesFollowersInTurn(followers)
+                || ((own.isDiskFull() || isLagging(own)) && healthy >= JournalRow.MIN_COPIES);
+    }
+
+    /**
+     * If each has just held up commits by its silence, though the controller hears it, the fault is in this node's links. It
+     * would swap them for ever, so it goes while those in the set are fit to take over.
+     */
+    private boolean losesFollowersInTurn(List<Progress> agreedFollowers) {
+        return feeds.size() > 1
+                && !agreedFollowers.isEmpty()
+                && agreedFollowers.stream().allMatch(Membership::isFit)
+                && feeds.values().stream().allMatch(feed -> tick < feed.progress.latelySilentUntilTick);
     }
 
     /** A journal that can't commit without a follower takes it as soon as it has caught up. */

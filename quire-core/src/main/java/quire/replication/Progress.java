@@ -13,6 +13,9 @@ final class Progress {
     /** Ticks for which it has owed an answer and given none. */
     int silentTicks;
 
+    /** Until when it counts as having lately been silent for long. */
+    long latelySilentUntilTick;
+
     /** Ticks for which it has been close behind commits that don't wait for it, but unable to draw level. */
     int trailingTicks;
 
