@@ -169,6 +169,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [default-clients-and-a-frozen-leader](default-clients-and-a-frozen-leader.md): no node can end the client's wait, so a front door does
 - [a-deposed-leader-serves-deleted-messages](a-deposed-leader-serves-deleted-messages.md): a fetch is now confirmed by a commit, the followers or the controller
 - [faults-that-were-missing](faults-that-were-missing.md): why `bin/faults` missed six bugs, and what it has gained
+- [a-fetch-repeated-old-offsets](a-fetch-repeated-old-offsets.md): nothing is said of a partition that is still arriving
 - [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
 - [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)
 - [A listing of groups left groups out](listing-leaves-groups-out.md)

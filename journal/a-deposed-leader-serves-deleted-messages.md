@@ -2,7 +2,7 @@
 
 **How it showed.** A leader's packets to its peers were dropped. Its successor confirmed a DeleteRecords 3 s later. Within the next 0.2 s the old leader
 answered two raw fetches with messages below the new start. The tester who checks the record against the promises found a second form: a topic was deleted
-and created again, and its paused or cut-off leader served the old messages under the new topic's name, to librdkafka too.
+and created again, and its paused or cut-off leader served the old messages under the new topic's name, to librdkafka too. Testers of the clients and of the core found that too.
 
 The developer of the fix found three more answers with a stale start offset: an empty fetch, the repeat of an idempotent write, and `/api/node/pieces`.
 
@@ -21,8 +21,8 @@ was asked for, so it still can't tell.
 A partition that none of these confirms gets NOT_LEADER_OR_FOLLOWER. Confirmed journals wait half a second at most for the others. A parked fetch asks nobody, nor does a
 session's answer that mentions no partition. Long polls without a session do list start offsets, but one round serves all that were parked when it began.
 
-A repeat is still acknowledged by a deposed leader, since it is stored, but with a start offset of -1 (`Repeats`). So is the start of a partition that a fetch lists while
-it is arriving. Old pieces needed nothing: only the open piece's leader asks for them, and only for what its own state retains. ListOffsets, OffsetForLeaderEpoch, DeleteRecords
+A repeat is still acknowledged by a deposed leader, since it is stored, but with a start offset of -1 (`Repeats`).
+Old pieces needed nothing: only the open piece's leader asks for them, and only for what its own state retains. ListOffsets, OffsetForLeaderEpoch, DeleteRecords
 and DescribeLogDirs were confirmed already.
 
 **What it doesn't change.** A topic's or tenant's deletion is the controller's, not a journal's. The *true* leader serves such a topic until it hears, normally within milliseconds, and the

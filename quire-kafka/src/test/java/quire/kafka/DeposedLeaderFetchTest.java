@@ -86,7 +86,8 @@ class DeposedLeaderFetchTest {
     void aJournalThatGetsNoAnswerDoesNotHoldUpTheRest() {
         node.broker.setLeader(1, InMemoryBroker.NODE);
         write(client, topic.name(), 1, batch("other"));
-        node.broker.confirmedByEpoch.put(node.broker.cluster().topology().journal(0).epoch(), new CompletableFuture<>());
+        node.broker.confirmedByEpoch.put(
+                node.broker.cluster().topology().journal(0).epoch(), new CompletableFuture<>());
         node.broker.synced = new CompletableFuture<>();
 
         var answer = call(fetch(topic, 0, 0));
@@ -97,7 +98,8 @@ class DeposedLeaderFetchTest {
 
     @Test
     void anIdleSessionAsksNobody() {
-        int session = call(fetch(topic, 1, 0).setSessionEpoch(0).setMaxWaitMs(0)).sessionId();
+        int session =
+                call(fetch(topic, 1, 0).setSessionEpoch(0).setMaxWaitMs(0)).sessionId();
         var confirmation = new CompletableFuture<Boolean>();
         node.broker.confirmed = confirmation;
 

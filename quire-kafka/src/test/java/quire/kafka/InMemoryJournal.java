@@ -102,7 +102,9 @@ record InMemoryJournal(InMemoryBroker broker, int epoch) implements LedJournal {
 
     @Override
     public CompletableFuture<Boolean> confirm() {
-        return broker.confirmedByEpoch.getOrDefault(epoch, broker.confirmed).thenCompose(answer -> broker.ask(() -> answer));
+        return broker.confirmedByEpoch
+                .getOrDefault(epoch, broker.confirmed)
+                .thenCompose(answer -> broker.ask(() -> answer));
     }
 
     @Override

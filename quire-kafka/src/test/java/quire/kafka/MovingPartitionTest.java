@@ -116,6 +116,33 @@ class MovingPartitionTest {
     }
 
     @Test
+    void aFetchDoesNotRepeatTheOffsetsThatItsConnectionLastHeardOfAnArrivingPartition() {
+        consumer.call(fetch(topic, 0, 0).setMaxWaitMs(0), FetchResponseData.class);
+        write(producer, ORDERS, 0, batch("paid"));
+        write(producer, ORDERS, 1, batch("neighbour"));
+        node.broker.beginMove(topic, 0, 1);
+
+        var beside = partitions(consumer.call(fetch(topic, 0, 0), FetchResponseData.class))
+                .getFirst();
+
+        assertThat(beside)
+                .extracting("highWatermark", "lastStableOffset", "logStartOffset")
+                .containsOnly(-1L);
+    }
+
+    @Test
+    void norDoesItSayThatOneHasNothingToRead() {
+        consumer.call(fetch(topic, 0).setMaxWaitMs(0), FetchResponseData.class);
+        write(producer, ORDERS, 0, batch("paid"));
+        node.broker.beginMove(topic, 0, 1);
+
+        var alone = partitions(consumer.call(fetch(topic, 0).setMaxWaitMs(0), FetchResponseData.class))
+                .getFirst();
+
+        assertThat(Errors.forCode(alone.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+
+    @Test
     void aFetchThatKnowsOfAMoveBeforeThisNodeWaitsForIt() {
         write(producer, ORDERS, 0, batch("paid"));
         node.broker.finishMove(node.broker.beginMove(topic, 0, ELSEWHERE));

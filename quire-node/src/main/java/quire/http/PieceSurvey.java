@@ -82,12 +82,17 @@ record PieceSurvey(NodeView node) {
         Map<Integer, LedJournal> led = new HashMap<>();
         for (int index = 0; index < topic.partitionCount(); index++) {
             Route route = broker.cluster().catalog().routeOf(topic, index);
-            if (led.computeIfAbsent(route.journal(), broker::led) instanceof LedJournal journal && journal.serves(route)) {
-                confirmations.computeIfAbsent(route.journal(), _ -> journal.confirm().completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS));
+            if (led.computeIfAbsent(route.journal(), broker::led) instanceof LedJournal journal
+                    && journal.serves(route)) {
+                confirmations.computeIfAbsent(
+                        route.journal(),
+                        _ -> journal.confirm()
+                                .completeOnTimeout(false, PATIENCE.toMillis() / 2, TimeUnit.MILLISECONDS));
                 served.add(partition(index, route, pieces(journal, route)));
             }
         }
-        served.removeIf(partition -> !requireNonNull(confirmations.get(partition.journal())).join());
+        served.removeIf(partition ->
+                !requireNonNull(confirmations.get(partition.journal())).join());
         return new PiecesReport(topic.name(), served);
     }
 

@@ -47,10 +47,25 @@ class PieceSurveyTest {
                 new Change.PutJournal(topology.journal(0)),
                 new Change.PutTopic(new Topic("shop.orders", 1, 7, 0, new int[] {0}, Map.of())));
         cluster.apply(new ChangeSet(1, rows), ClusterState.Observer.NONE);
-        LedJournal led = answering(LedJournal.class, Map.of("serves", true, "startOffset", 0L, "nextOffset", 1L, "retainedBytes", 70L,
-                "history", List.of(), "confirm", CompletableFuture.completedFuture(confirmed)));
+        LedJournal led = answering(
+                LedJournal.class,
+                Map.of(
+                        "serves",
+                        true,
+                        "startOffset",
+                        0L,
+                        "nextOffset",
+                        1L,
+                        "retainedBytes",
+                        70L,
+                        "history",
+                        List.of(),
+                        "confirm",
+                        CompletableFuture.completedFuture(confirmed)));
         Broker broker = answering(Broker.class, Map.of("cluster", cluster, "led", led));
-        return new PieceSurvey(answering(NodeView.class, Map.of("broker", broker))).ofThisNode(1).partitions();
+        return new PieceSurvey(answering(NodeView.class, Map.of("broker", broker)))
+                .ofThisNode(1)
+                .partitions();
     }
 
     private static <T> T answering(Class<T> type, Map<String, Object> byMethod) {

@@ -82,8 +82,8 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
                         boolean isStale = start < startBefore || (!texts.isEmpty() && offset < startBefore);
                         if (leads && isStale && partition.keepsPromises() && !partition.isDeleted()) {
                             throw world().violation(
-                                    "%s served offset %d of %s as starting at %d, though it started at %d",
-                                    node, offset, partition, start, startBefore);
+                                            "%s served offset %d of %s as starting at %d, though it started at %d",
+                                            node, offset, partition, start, startBefore);
                         }
                         world().reachIf(isStale, Situation.FETCH_OF_WHAT_A_SUCCESSOR_DELETED);
                         return leads ? Optional.of(texts) : Optional.empty();
@@ -95,12 +95,13 @@ record LeaderQueries(SimulatedPartition partition, SimulatedNode node, Route rou
         if (led.hasLedSince(moment)) {
             return CompletableFuture.completedFuture(true);
         }
-        return led.confirm().thenCompose(leads -> leads
-                ? CompletableFuture.completedFuture(true)
-                : broker.sync().thenApply(synced -> {
-                    JournalRow row = broker.cluster().topology().journal(route.journal());
-                    return synced && row.leader() == node.id() && row.epoch() == led.epoch();
-                }));
+        return led.confirm()
+                .thenCompose(leads -> leads
+                        ? CompletableFuture.completedFuture(true)
+                        : broker.sync().thenApply(synced -> {
+                            JournalRow row = broker.cluster().topology().journal(route.journal());
+                            return synced && row.leader() == node.id() && row.epoch() == led.epoch();
+                        }));
     }
 
     private static List<byte[]> split(ByteBuffer buffer) {

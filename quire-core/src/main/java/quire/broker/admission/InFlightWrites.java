@@ -82,7 +82,8 @@ final class InFlightWrites {
             if (done.isRepeat()) {
                 Repeats.acknowledge(led, done.write(), done.baseOffset());
             } else {
-                long startOffset = replica.state().firstRetainedOffset(done.write().pieceId());
+                long startOffset =
+                        replica.state().firstRetainedOffset(done.write().pieceId());
                 done.write().done().accept(new AppendResult(Outcome.OK, done.baseOffset(), startOffset));
             }
         }

@@ -120,7 +120,8 @@ final class Confirmations {
 
     private boolean isInMetadata(Leadership leadership) {
         JournalRow row = directory.topology().journal(leadership.journal());
-        return row.leader() == directory.broker().nodeId() && row.epoch() == leadership.led().epoch();
+        return row.leader() == directory.broker().nodeId()
+                && row.epoch() == leadership.led().epoch();
     }
 
     private void limitHoldUp() {

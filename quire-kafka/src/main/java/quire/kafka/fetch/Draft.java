@@ -235,10 +235,12 @@ final class Draft {
     }
 
     /**
-     * The reply to a full fetch may leave out no partition, so it repeats the end that the client last heard, if any. It gives
-     * no start, which may have moved.
+     * The reply to a full fetch may leave out no partition, but nothing is known of one that is arriving: what the client
+     * last heard may be of any age, or of a deleted topic. Beside others' records it is listed without offsets, which spares
+     * the client a pause. Otherwise it would seem to have nothing to read, so it is refused.
      */
     private void putOffEarlyCursors() {
+        boolean hasRecords = !early.isEmpty() && portions.stream().anyMatch(portion -> portion.records != null);
         for (Cursor cursor : early) {
             boolean isListedAsEmpty =
                     cursor.portion == null ? full : cursor.portion.records == null && !cursor.portion.isRefused();
@@ -246,8 +248,8 @@ final class Draft {
                 fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
             } else if (cursor.earlyUntilNanos != 0 && cursor.portion == null) {
                 session.enqueue(cursor);
-                if (full && cursor.toldNextOffset >= 0) {
-                    portionOf(cursor).nextOffset = cursor.toldNextOffset;
+                if (full && hasRecords) {
+                    portionOf(cursor);
                 } else if (full) {
                     fail(portionOf(cursor), Errors.NOT_LEADER_OR_FOLLOWER);
                 }

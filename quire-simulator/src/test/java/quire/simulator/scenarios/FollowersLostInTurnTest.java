@@ -26,7 +26,9 @@ class FollowersLostInTurnTest extends OneJournalStory {
     }
 
     private Hold silence(SimulatedNode follower) {
-        return cluster.network().hold(sent ->
-                sent.from() == a.id() && sent.to() == follower.id() && sent.message() instanceof ReplicationMessage);
+        return cluster.network()
+                .hold(sent -> sent.from() == a.id()
+                        && sent.to() == follower.id()
+                        && sent.message() instanceof ReplicationMessage);
     }
 }
