@@ -80,11 +80,14 @@ final class Clients {
             repeat(() -> partition.produceVia(node, text()));
         } else if (dice < 80) {
             var fetch = leader.fetch(offset, (int) world.between(1, 20_000));
+            Runnable answer = () -> {
+                var _ = fetch.get();
+            };
             if (dice < 75) {
-                fetch.get();
+                answer.run();
             } else {
                 // A parked fetch.
-                world.after((dice - 74) * 20 * World.MILLI, fetch::get);
+                world.after((dice - 74) * 20 * World.MILLI, answer);
             }
         } else if (dice < 99) {
             partition.latestOffsetVia(node);
