@@ -90,16 +90,16 @@ final class ClusterApi {
     }
 
     /**
-     * Waits until nothing is in the way in a report that a controller has confirmed. Fails if the node's duty is changed
-     * meanwhile.
+     * Waits until nothing is in the way in a report that a controller has confirmed, and returns that. Fails if the
+     * node's duty is changed meanwhile.
      */
-    void awaitDuty(
+    ClusterReport awaitDuty(
             int id,
             NodeInfo.Duty duty,
             String goal,
             Patience patience,
             Function<ClusterReport, List<String>> inTheWay) {
-        patience.await("node " + id + " " + goal, this::cluster, cluster -> {
+        return patience.await("node " + id + " " + goal, this::cluster, cluster -> {
             if (!cluster.current()) {
                 return List.of("no controller answers node " + cluster.askedNode());
             }

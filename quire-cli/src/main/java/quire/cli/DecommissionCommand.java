@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import quire.broker.ServingState;
 import quire.http.ClusterReport;
 import quire.http.NodeReport;
 import quire.model.NodeInfo.Duty;
@@ -14,6 +15,7 @@ import quire.model.NodeInfo.Duty;
         name = "decommission",
         description = {
             "Move all of a node's replicas to other nodes, showing progress. The node may be running or lost.",
+            "Fails if the node still has messages that were set aside.",
             "The moves go on if this command is interrupted; `quire maintenance disable` calls them off."
         },
         footer =
@@ -38,19 +40,35 @@ final class DecommissionCommand implements Runnable {
     public void run() {
         ClusterReport.Node before = ClusterApi.node(id, api.currentCluster());
         api.setDuty(id, Duty.DECOMMISSION);
-        if (!detach) {
-            api.awaitDuty(
-                    id, Duty.DECOMMISSION, "to be drained", patience, cluster -> progress(cluster, before.holds()));
+        if (detach) {
+            output.print(Map.of("node", id, "drained", false), () -> "Node " + id + " is being drained.");
+            return;
         }
-        String advice = before.controller()
-                ? "It is still one of the controllers, and has a copy of the metadata. Keep it running, and keep its disk."
-                : before.report() == null ? "The cluster will forget it." : "Stop it, and the cluster will forget it.";
+        NodeReport own = api.awaitDuty(
+                        id, Duty.DECOMMISSION, "to be drained", patience, cluster -> progress(cluster, before.holds()))
+                .node(id)
+                .map(ClusterReport.Node::report)
+                .orElse(null);
+        if (own != null && own.givenUpFiles() > 0) {
+            throw new CommandFailure("node " + id + " holds no replicas now, but KEEP ITS DISK: its store has messages that"
+                    + " were set aside, in given-up files (" + own.givenUpFiles() + "), and there may be no other copy."
+                    + " Move those elsewhere or delete them, and run this again");
+        }
         output.print(
-                Map.of("node", id, "drained", !detach),
-                () -> detach
-                        ? "Node " + id + " is being drained."
-                        : "Node " + id + (before.controller() ? " holds no replicas now. " : " holds nothing now. ")
-                                + advice);
+                Map.of("node", id, "drained", true, "holdsNothing", own != null && !before.controller()),
+                () -> "Node " + id + " " + outcome(before.controller(), own != null));
+    }
+
+    private static String outcome(boolean isController, boolean hasAnswered) {
+        if (isController) {
+            return "holds no replicas now. It is still one of the controllers, and has a copy of the metadata. Keep it running,"
+                    + " and keep its disk.";
+        }
+        return hasAnswered
+                ? "holds nothing now. Stop it, and the cluster will forget it."
+                : "has no replicas now, and the cluster will forget it. It doesn't answer, so what its disk holds is unknown."
+                        + " After a loss that may be the only copy of some messages. If you still have the disk, start the"
+                        + " node and run this again before you wipe it.";
     }
 
     private List<String> progress(ClusterReport cluster, int heldAtFirst) {
@@ -61,15 +79,21 @@ final class DecommissionCommand implements Runnable {
         if (held > 0) {
             return List.of("%d of %d replicas moved, %d on the way".formatted(heldAtFirst - held, heldAtFirst, moving));
         }
-        return cluster.node(id).filter(DecommissionCommand::mayHoldUsage).isPresent()
-                ? List.of("the tenants' usage that it holds isn't on two other nodes yet; if that lasts, see its log")
-                : List.of();
+        return cluster.node(id).map(DecommissionCommand::leftOn).orElse(List.of());
     }
 
-    /** One that is down can hand nothing over, and its keepers have what there is. */
-    private static boolean mayHoldUsage(ClusterReport.Node node) {
-        return node.report() instanceof NodeReport report
-                ? report.holdsUsage()
-                : node.state() == ClusterReport.NodeState.SILENT;
+    /** By its own word. One that is down can hand nothing over, and the keepers of its usage have what there is. */
+    private static List<String> leftOn(ClusterReport.Node node) {
+        if (!(node.report() instanceof NodeReport report)) {
+            return node.state() == ClusterReport.NodeState.SILENT
+                    ? List.of("it doesn't answer, so what it holds is unknown")
+                    : List.of();
+        }
+        if (report.holdsUsage()) {
+            return List.of("the tenants' usage that it holds isn't on two other nodes yet; if that lasts, see its log");
+        }
+        return report.engine().standing() == ServingState.STARTING || report.engine().hasLogs()
+                ? List.of("it has yet to drop its logs, or to set their messages aside; if that lasts, see `quire status`")
+                : List.of();
     }
 }

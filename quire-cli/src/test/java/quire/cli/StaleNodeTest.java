@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quire.broker.BrokerStatus;
+import quire.broker.ServingState;
 import quire.http.ClusterReport;
 import quire.http.ClusterReport.Health;
 import quire.http.ClusterReport.NodeState;
@@ -77,12 +79,29 @@ class StaleNodeTest {
     @Test
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     void butNotWhileItMayHoldTheOnlyCopyOfSomeUsage() {
-        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true);
+        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true, 0);
         afterOrder = report(true, drained(NodeState.READY, holding));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
 
         afterOrder = report(true, drained(NodeState.SILENT, null));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
+    }
+
+    @Test
+    void norWhileItMayHoldTheOnlyCopyOfSomeMessages() {
+        assertThat(decommission(ServingState.SERVING, false, 1)).isEqualTo(CommandFailure.FAILED);
+        assertThat(decommission(ServingState.SERVING, true, 0)).isEqualTo(CommandFailure.FAILED);
+        assertThat(decommission(ServingState.STARTING, false, 0)).isEqualTo(CommandFailure.FAILED);
+
+        assertThat(decommission(ServingState.SERVING, false, 0)).isZero();
+    }
+
+    @SuppressWarnings("NullAway") // The command reads nothing else of the report.
+    private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
+        var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs);
+        var own = new NodeReport(7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles);
+        afterOrder = report(true, drained(NodeState.READY, own));
+        return quire("decommission 7 --timeout 0");
     }
 
     @Test

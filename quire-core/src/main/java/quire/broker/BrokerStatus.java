@@ -12,6 +12,7 @@ import quire.storage.Store;
  * @param warnings what an operator should know though the node works, each to follow the node's name
  * @param busiestTenants a bounded list, over the last few seconds
  * @param events the latest moves, and changes of leader and liveness, in the whole cluster, and this node's own, oldest first
+ * @param hasLogs whether its disk has any journal's entries, though the controller may no longer count them as a replica
  */
 public record BrokerStatus(
         ServingState standing,
@@ -22,7 +23,8 @@ public record BrokerStatus(
         Counters counters,
         Moves moves,
         List<TenantLoad> busiestTenants,
-        List<Event> events) {
+        List<Event> events,
+        boolean hasLogs) {
     public enum Role {
         LEADER,
         /** Elected, but the start of its epoch isn't committed yet. */

@@ -91,6 +91,9 @@ public interface Store {
     /** See {@link Headroom}. */
     long headroom();
 
+    /** How many files of {@link #setAside} it has found or made. An operator may have deleted them since. Any thread may call it. */
+    int givenUpFiles();
+
     /** Any thread may call it. */
     StoreStats stats();
 

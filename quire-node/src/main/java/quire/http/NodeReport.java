@@ -17,9 +17,10 @@ import quire.storage.StoreStats;
  * What one node says of itself: {@code /api/node}.
  *
  * @param notReady empty if the node is ready
- * @param warnings about its certificates and operators
+ * @param warnings about its certificates and operators, and messages that it has set aside
  * @param quorum null unless the node is a controller
  * @param holdsUsage whether its disk may be needed for the tenants' totals. Only decommissioning ends that.
+ * @param givenUpFiles how many files of messages that were set aside are on its disk
  */
 public record NodeReport(
         int id,
@@ -30,7 +31,8 @@ public record NodeReport(
         @Nullable QuorumStatus quorum,
         StoreStats storage,
         long metadataVersion,
-        boolean holdsUsage) {
+        boolean holdsUsage,
+        int givenUpFiles) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     NodeReport(
@@ -41,28 +43,42 @@ public record NodeReport(
             BrokerStatus engine,
             @Nullable QuorumStatus quorum,
             StoreStats storage) {
-        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false);
+        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0);
+    }
+
+    /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
+    static NodeReport take(NodeView node) {
+        BrokerStatus engine = statusOf(node).join();
+        return of(node, engine, node.givenUpFiles());
+    }
+
+    /** For health checks and metrics, which mustn't wait for the disk, and so know of no files. */
+    static CompletableFuture<NodeReport> brief(NodeView node) {
+        return statusOf(node).thenApply(engine -> of(node, engine, 0));
     }
 
     /** Fails with an {@link ApiException} if the engine thread is stuck. */
-    static CompletableFuture<NodeReport> of(NodeView node) {
+    private static CompletableFuture<BrokerStatus> statusOf(NodeView node) {
         return node.status()
                 .copy()
                 .orTimeout(STUCK_AFTER_SECONDS, TimeUnit.SECONDS)
                 .exceptionally(_ -> {
                     throw new ApiException(ApiException.UNAVAILABLE, "the node's engine doesn't respond");
-                })
-                .thenApply(engine -> of(node, engine));
+                });
     }
 
-    private static NodeReport of(NodeView node, BrokerStatus engine) {
+    private static NodeReport of(NodeView node, BrokerStatus engine, int givenUpFiles) {
         QuorumStatus quorum = node.quorum().orElse(null);
         var reasons = new ArrayList<>(node.stalls());
         if (quorum != null && !quorum.mayVote()) {
             reasons.add((quorum.needsOperator() ? "" : "may not vote yet: ") + quorum.waitingFor());
         }
         Tls tls = node.tls();
-        List<String> warnings = tls == null ? List.of() : tls.folder().warnings();
+        List<String> warnings = new ArrayList<>(tls == null ? List.of() : tls.folder().warnings());
+        if (givenUpFiles > 0) {
+            warnings.add("the given-up files in its store may be the only copy of their messages; see \"Messages that were"
+                    + " set aside\" in the runbook");
+        }
         reasons.addAll(tls == null ? List.of() : tls.folder().expired());
         // A node that waits to be registered by controllers that wait for an operator has only the one thing to say.
         if (quorum == null || !quorum.needsOperator() || engine.standing() != ServingState.STARTING) {
@@ -80,7 +96,8 @@ public record NodeReport(
                 quorum,
                 node.storage(),
                 node.broker().cluster().version(),
-                !node.hasHandedOverUsage());
+                !node.hasHandedOverUsage(),
+                givenUpFiles);
     }
 
     boolean mayVote() {

@@ -49,6 +49,9 @@ public interface NodeView {
 
     StoreStats storage();
 
+    /** How many files of messages that were set aside are on its disk now. It may read the disk, so not for the port's thread. */
+    int givenUpFiles();
+
     /** Null while authentication is off. */
     @Nullable
     Tls tls();

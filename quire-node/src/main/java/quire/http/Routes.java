@@ -21,7 +21,7 @@ final class Routes {
 
     Routes(NodeView node) {
         this.node = node;
-        this.health = new HealthChecks(() -> NodeReport.of(node));
+        this.health = new HealthChecks(() -> NodeReport.brief(node));
         this.orders = new Orders(node);
         this.tenants = new TenantRoutes(node, orders);
     }
@@ -34,7 +34,7 @@ final class Routes {
                 health.report().thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
-            case "GET /api/node" -> slowly(() -> Response.json(report()));
+            case "GET /api/node" -> slowly(() -> Response.json(NodeReport.take(node)));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
             case "GET /api/stray-nodes" -> slowly(() -> Response.json(StrayNodes.find(node)));
@@ -95,7 +95,7 @@ final class Routes {
     }
 
     private NodeReport report() {
-        return NodeReport.of(node).join();
+        return NodeReport.brief(node).join();
     }
 
     private ClusterReport cluster() {

@@ -82,7 +82,7 @@ record Survey(
                     askers.execute(() -> ask(id, new ApiClient(address, patience, Access.ofNode(self.tls())), reports));
                 }
             });
-            reports.put(ownId, NodeReport.of(self).join());
+            reports.put(ownId, NodeReport.take(self));
         }
         return reports;
     }

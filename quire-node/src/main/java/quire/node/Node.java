@@ -1,6 +1,8 @@
 package quire.node;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -13,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -272,6 +275,20 @@ public final class Node implements NodeView {
     @Override
     public StoreStats storage() {
         return host.store().stats();
+    }
+
+    /** Only the folder shows which of them an operator has deleted. */
+    @Override
+    public int givenUpFiles() {
+        int made = host.store().givenUpFiles();
+        if (made == 0) {
+            return 0;
+        }
+        try (var left = Files.newDirectoryStream(config.data().resolve("store"), "given-up-*")) {
+            return (int) StreamSupport.stream(left.spliterator(), false).count();
+        } catch (IOException | DirectoryIteratorException _) {
+            return made;
+        }
     }
 
     @Override

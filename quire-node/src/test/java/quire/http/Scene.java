@@ -113,7 +113,8 @@ final class Scene {
                     was.engine().counters(),
                     moves,
                     List.of(),
-                    List.of());
+                    List.of(),
+                    true);
             return new NodeReport(id, 0, List.of(), List.of(), engine, was.quorum(), was.storage());
         });
         return this;
@@ -144,7 +145,8 @@ final class Scene {
                 counters,
                 NO_MOVES,
                 List.of(),
-                List.of());
+                List.of(),
+                true);
         return new NodeReport(
                 id,
                 0,

@@ -152,6 +152,11 @@ final class WatchedStore implements Store {
     }
 
     @Override
+    public int givenUpFiles() {
+        return store.givenUpFiles();
+    }
+
+    @Override
     public StoreStats stats() {
         return store.stats();
     }

@@ -121,6 +121,7 @@ final class NodeStatusTracker {
                 telemetry.counters(),
                 moves.report(),
                 telemetry.busiestTenants(),
-                telemetry.timeline().events(nanos.getAsLong()));
+                telemetry.timeline().events(nanos.getAsLong()),
+                givenUp.hasAnyLog());
     }
 }

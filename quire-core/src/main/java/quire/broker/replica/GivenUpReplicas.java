@@ -96,6 +96,12 @@ public final class GivenUpReplicas {
                                 + " were set aside\" in the runbook");
     }
 
+    /** Whether the store has any log, given up or not. Once it has none, nothing more will be set aside. */
+    public boolean hasAnyLog() {
+        return !store.shelved().isEmpty()
+                || store.journals().stream().anyMatch(id -> store.replica(id).end() > 0);
+    }
+
     public boolean contains(int journal) {
         return piecesLeft.containsKey(journal) || tailsLeft.containsKey(journal);
     }

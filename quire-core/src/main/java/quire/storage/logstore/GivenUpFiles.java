@@ -101,6 +101,10 @@ final class GivenUpFiles {
         listing.stream().filter(name -> name.matches(PREFIX + "\\d{1,19}-.*")).forEach(files::add);
     }
 
+    int count() {
+        return files.size();
+    }
+
     /** See {@code Store.setAside}. */
     boolean request(Replica replica, OffsetRange wanted, String partitionName, boolean skipsDamage) {
         if (!(extentOf(replica, wanted) instanceof Extent extent) || isDone(extent.name(), skipsDamage)) {

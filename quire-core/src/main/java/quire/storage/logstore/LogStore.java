@@ -232,6 +232,11 @@ public final class LogStore implements Store {
     }
 
     @Override
+    public int givenUpFiles() {
+        return givenUp.count();
+    }
+
+    @Override
     public StoreStats stats() {
         return stats.get();
     }

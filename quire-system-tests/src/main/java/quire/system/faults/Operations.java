@@ -3,6 +3,9 @@ package quire.system.faults;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.stream.StreamSupport;
@@ -72,11 +75,23 @@ final class Operations {
                     strike.victim + " has joined",
                     () -> strike.victim.get("/api/node").body().contains("SERVING"));
         }
+        discardSetAside(strike.victim);
         order(strike.cluster, strike.victim, "decommission");
         ProcessFaults.stopCleanly(strike, strike.victim);
         Directories.delete(strike.victim.data());
         strike.outlast();
         enlistAgain(strike);
+    }
+
+    /** Earlier faults may have left some. The checker finds out if they had the only copy of an acknowledged message. */
+    private static void discardSetAside(NodeProcess node) {
+        try (var files = Files.newDirectoryStream(node.data().resolve("store"), "given-up-*")) {
+            for (Path file : files) {
+                Files.delete(file);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Unless the run sets a grace period of its own, the operator doesn't wait for the default ten minutes. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,27 @@ class NodeLifecycleTest {
 
         Await.until("node 4 is forgotten", LIMIT, () -> status().node(4).isEmpty());
         assertThat(read()).isEqualTo("kept\n");
+    }
+
+    @Test
+    void aNodeIsNotSaidToHoldNothingWhileItHasMessagesThatWereSetAsideOrIsDown() throws IOException {
+        NodeProcess fourth = cluster.addNode();
+        fourth.awaitReady();
+        fourth.kill();
+        Path setAside = Files.writeString(fourth.data().resolve("store/given-up-4611686018427387904-0-99-e3"), "x-0\n");
+        assertThat(cluster.quire("decommission", "4").checked())
+                .contains("what its disk holds is unknown")
+                .doesNotContain("holds nothing");
+
+        fourth.start();
+        fourth.awaitReady();
+        Result refused = cluster.quire("decommission", "4");
+        assertThat(refused.exitCode()).isEqualTo(1);
+        assertThat(refused.err()).contains("KEEP ITS DISK");
+        assertThat(cluster.quire("status").checked()).contains("warning: on node 4, the given-up files");
+
+        Files.delete(setAside);
+        assertThat(cluster.quire("decommission", "4").checked()).contains("holds nothing now");
     }
 
     @Test
