@@ -161,9 +161,17 @@ final class ControllerCommand {
                         status.term(),
                         status.commitIndex() + 1,
                         status.logEndByVoter().getOrDefault(voter.node(), 0L),
-                        status.waitingFor());
+                        status.mayVote() ? unheardBy(voter.node(), status, voters) : status.waitingFor());
             }
         }
         return table;
+    }
+
+    private static String unheardBy(int node, QuorumStatus status, List<Voter> voters) {
+        List<Integer> unheard = voters.stream()
+                .map(Voter::node)
+                .filter(other -> other != node && !status.hears().contains(other))
+                .toList();
+        return unheard.isEmpty() ? "" : "to hear from controllers " + unheard;
     }
 }

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -83,7 +84,7 @@ class AcceptLossTest {
     }
 
     private Map<String, ?> controller(int id, boolean isHalted) {
-        var status = new QuorumStatus(true, "", 2, 2, 3, Map.of());
+        var status = new QuorumStatus(true, "", 2, 2, 3, Map.of(), Set.of());
         if (id == 1 && isFirstCatchingUp) {
             return Map.of(
                     "id",

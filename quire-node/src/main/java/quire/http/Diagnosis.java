@@ -49,7 +49,7 @@ final class Diagnosis {
         var ids = new TreeSet<>(survey.addresses().keySet());
         ids.add(askedNode);
         List<Node> nodes = ids.stream().map(id -> node(id, journals)).toList();
-        Integer controller = controller();
+        Integer controller = survey.controller();
         if (controller == null) {
             grave.add(whyNoController());
         } else if (!survey.current()) {
@@ -59,6 +59,7 @@ final class Diagnosis {
         checkWrites(journals);
         checkMoves(journals);
         nodes.forEach(this::checkNode);
+        checkLinks();
         checkCopies(journals);
         checkHosts(journals);
         return new ClusterReport(
@@ -155,16 +156,6 @@ final class Diagnosis {
         return report.notReady().isEmpty() ? NodeState.READY : NodeState.NOT_READY;
     }
 
-    /** A deposed leader may not know it yet, so the latest term wins. */
-    private @Nullable Integer controller() {
-        return survey.reports().values().stream()
-                .filter(NodeReport::leadsQuorum)
-                .max(Comparator.comparingLong(
-                        report -> Objects.requireNonNull(report.quorum()).term()))
-                .map(NodeReport::id)
-                .orElse(null);
-    }
-
     private String whyNoController() {
         Optional<String> loss = survey.reports().values().stream()
                 .map(NodeReport::quorum)
@@ -221,6 +212,10 @@ final class Diagnosis {
         if (stuck > named.size()) {
             grave.add("more partitions are stuck between journals, " + stuck + " in all");
         }
+    }
+
+    private void checkLinks() {
+        lesser.addAll(Links.ofVoters(survey).faultsAmong(survey.voters()));
     }
 
     private void checkCopies(List<Journal> journals) {

@@ -10,7 +10,7 @@ import quire.model.JournalRow;
  * /api/safe-to-stop}. It reserves nothing, so check and stop one node at a time.
  *
  * @param journals those that would be left with fewer than two whole copies in sync
- * @param controllers those that must vote again first
+ * @param controllers those that must vote, or be heard, again first
  * @param reasons all that is in the way, for people
  */
 public record StopCheck(
@@ -44,6 +44,7 @@ public record StopCheck(
         List<Integer> controllers = controllersInTheWay(node, survey);
         if (!controllers.isEmpty()) {
             reasons.add("the controllers would have no majority; wait for " + Phrases.of("controller", controllers));
+            reasons.addAll(Links.ofVoters(survey).faultsAmong(survey.voters()));
         }
         if (!current) {
             reasons.add("no controller answers, so the node's journals couldn't be handed over");
@@ -59,14 +60,21 @@ public record StopCheck(
                 .toList();
     }
 
+    /** One that the leader doesn't hear may be far behind, or unable to write, so it doesn't count even if the leader goes. */
     private static List<Integer> controllersInTheWay(int node, Survey survey) {
-        List<Integer> voters = survey.voters();
-        long left = voters.stream().filter(id -> id != node).count();
-        if (!survey.controllers().contains(node) || left >= survey.majority()) {
+        Integer leader = survey.controller();
+        List<Integer> left = survey.voters().stream()
+                .filter(id -> id != node)
+                .filter(id -> leader == null || leader.equals(id) || survey.hearEachOther(leader, id))
+                .toList();
+        Links links = Links.ofVoters(survey);
+        if (!survey.controllers().contains(node) || links.join(survey.majority(), left)) {
             return List.of();
         }
         return survey.controllers().stream()
-                .filter(id -> id != node && !voters.contains(id))
+                .filter(id -> id != node)
+                .filter(id -> !left.contains(id)
+                        || left.stream().anyMatch(other -> !other.equals(id) && !survey.hearEachOther(id, other)))
                 .toList();
     }
 }

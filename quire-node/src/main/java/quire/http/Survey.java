@@ -2,14 +2,17 @@ package quire.http;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 import quire.broker.BrokerStatus.Damage;
 import quire.broker.BrokerStatus.ReplicaStatus;
 import quire.model.Address;
@@ -17,6 +20,7 @@ import quire.model.ClusterState;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.Topology;
+import quire.quorum.QuorumStatus;
 import quire.storage.Store;
 
 /**
@@ -125,10 +129,33 @@ record Survey(
         return reports.get(id) instanceof NodeReport report && report.engine().space() == Store.Space.FULL;
     }
 
+    /** Those that may vote. That says only that they have caught up once, not that anybody hears them now. */
     List<Integer> voters() {
         return controllers.stream()
                 .filter(id -> reports.containsKey(id) && reports.get(id).mayVote())
                 .toList();
+    }
+
+    /** A deposed leader may not know it yet, so the latest term wins. */
+    @Nullable
+    Integer controller() {
+        return reports.values().stream()
+                .filter(NodeReport::leadsQuorum)
+                .max(Comparator.comparingLong(
+                        report -> Objects.requireNonNull(report.quorum()).term()))
+                .map(NodeReport::id)
+                .orElse(null);
+    }
+
+    /** Each must be able to call the other, since either may have to lead. */
+    boolean hearEachOther(int voter, int other) {
+        return hears(voter, other) && hears(other, voter);
+    }
+
+    private boolean hears(int voter, int other) {
+        return reports.get(voter) instanceof NodeReport report
+                && report.quorum() instanceof QuorumStatus quorum
+                && quorum.hears().contains(other);
     }
 
     int majority() {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,6 +33,7 @@ final class QuorumLeadership {
     private static final long CUT_OFF_AFTER_MILLIS = 1200;
     private static final long OWN_DISK_LAG_MILLIS = 700;
     private static final long HANDOVER_FRESH_MILLIS = 500;
+    private static final long FOLLOWING_FOR_MILLIS = 3000;
 
     private final RaftServer.Division division;
     private final LeaderState state;
@@ -39,6 +41,7 @@ final class QuorumLeadership {
     private final long term;
     private final Timestamp began = Timestamp.currentTime();
     private final List<VoterFeed> feeds = new CopyOnWriteArrayList<>();
+    private final Map<Integer, Timestamp> lastFlushedByVoter = new ConcurrentHashMap<>();
     private final Queue<Confirmation> confirmations = new ConcurrentLinkedQueue<>();
     private final AtomicLong confirmationsAsked = new AtomicLong();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -80,6 +83,9 @@ final class QuorumLeadership {
 
     /** The follower accepted this term, and has flushed our log up to {@code matchIndex}. */
     void followed(VoterFeed feed, Attempt attempt, long stamp, long matchIndex) {
+        if (matchIndex != RaftLog.INVALID_LOG_INDEX) {
+            lastFlushedByVoter.put(feed.voter(), Timestamp.currentTime());
+        }
         boolean advanced = false;
         synchronized (division) {
             if (!round.counts(feed.voter(), stamp)) {
@@ -133,6 +139,11 @@ final class QuorumLeadership {
                 waiting.done().completeExceptionally(new NotLeadingException());
             }
         }
+    }
+
+    /** An answer isn't enough: a follower whose disk hangs answers that it is busy. */
+    boolean isFollowedBy(int voter) {
+        return lastFlushedByVoter.get(voter) instanceof Timestamp last && last.elapsedTimeMs() < FOLLOWING_FOR_MILLIS;
     }
 
     /** Ratis checks this too, but only when it has had nothing else to do for a whole election timeout. */

@@ -2,7 +2,9 @@ package quire.quorum;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -163,6 +165,10 @@ final class VoterRun implements AutoCloseable {
         survey.within(own.clusterId())
                 .answers()
                 .forEach((voter, answer) -> logEnds.put(voter, answer.logEnd().index() + 1));
+        Set<Integer> hears = new HashSet<>(logEnds.keySet());
+        if (machine.leadership() instanceof QuorumLeadership leadership && !leadership.hasEnded()) {
+            hears.removeIf(voter -> !leadership.isFollowedBy(voter));
+        }
         logEnds.put(nodeId, own.logEnd().index() + 1);
         return new QuorumStatus(
                 own.stage() == VoteGate.Stage.OPEN,
@@ -170,7 +176,8 @@ final class VoterRun implements AutoCloseable {
                 livingLeader(),
                 division.getInfo().getCurrentTerm(),
                 division.getRaftLog().getLastCommittedIndex(),
-                Map.copyOf(logEnds));
+                Map.copyOf(logEnds),
+                Set.copyOf(hears));
     }
 
     private Report report() {

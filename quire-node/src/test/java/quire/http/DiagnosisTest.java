@@ -51,6 +51,14 @@ class DiagnosisTest {
     }
 
     @Test
+    void aControllerThatMayVoteButIsNotHeardIsAProblem() {
+        ClusterReport report = scene.hearOnly(1, 2).diagnose();
+
+        assertThat(report.health()).isEqualTo(Health.DEGRADED);
+        assertThat(report.problems()).containsExactly("controllers 1 and 3 are out of touch on the quorum port");
+    }
+
+    @Test
     void aLostFollowerCostsOnlyTheSpareCopy() {
         ClusterReport report = scene.fence(4).diagnose();
 

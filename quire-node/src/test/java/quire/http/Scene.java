@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import quire.broker.BrokerStatus;
@@ -27,7 +28,7 @@ import quire.storage.StoreStats;
 final class Scene {
     private static final List<Integer> CONTROLLERS = List.of(1, 2, 3);
     private static final BrokerStatus.Moves NO_MOVES = new BrokerStatus.Moves(0, 0, 0, List.of());
-    private static final QuorumStatus VOTING = new QuorumStatus(true, "", 1, 1, 0, Map.of());
+    private static final QuorumStatus VOTING = voting(Set.of(1, 2, 3));
 
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, Address> addresses = new TreeMap<>();
@@ -74,8 +75,18 @@ final class Scene {
     Scene restart(int id) {
         reports.put(
                 id,
-                report(id, ServingState.STARTING, new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of())));
+                report(id, ServingState.STARTING, new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of(), Set.of())));
         return this;
+    }
+
+    /** It has caught up once, so it still may vote. */
+    Scene hearOnly(int voter, Integer... others) {
+        reports.put(voter, report(voter, ServingState.SERVING, voting(Set.of(others))));
+        return this;
+    }
+
+    private static QuorumStatus voting(Set<Integer> hears) {
+        return new QuorumStatus(true, "", 1, 1, 0, Map.of(), hears);
     }
 
     /** It is in sync all the same. */

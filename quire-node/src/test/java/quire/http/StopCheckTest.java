@@ -36,6 +36,33 @@ class StopCheckTest {
     }
 
     @Test
+    void norWhileAnotherMayVoteButIsCutOff() {
+        Survey survey = scene.hearOnly(3).hearOnly(1, 2).hearOnly(2, 1).survey();
+
+        assertThat(StopCheck.of(2, survey, true).reasons())
+                .containsExactly(
+                        "the controllers would have no majority; wait for controller 3",
+                        "controllers 1 and 3, 2 and 3 are out of touch on the quorum port");
+        assertThat(StopCheck.of(1, survey, true).safe()).isFalse();
+        assertThat(StopCheck.of(3, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(4, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void theLeaderMayNotStopIfItsFollowersHearOnlyIt() {
+        Survey survey = scene.hearOnly(3, 1).survey();
+
+        assertThat(StopCheck.of(1, survey, true).controllers()).containsExactly(2, 3);
+        assertThat(StopCheck.of(2, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void norIfOneOfThemDoesNotTakeItsLog() {
+        assertThat(StopCheck.of(1, scene.hearOnly(1, 2).survey(), true).controllers())
+                .containsExactly(3);
+    }
+
+    @Test
     void nothingIsSafeOnMetadataThatNoControllerConfirms() {
         assertThat(StopCheck.of(6, scene.survey(), false).safe()).isFalse();
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -108,6 +109,28 @@ class RatisQuorumTest {
             voters.commit("succeeded");
 
             voters.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aFollowerThatIsCutOffOrTakesNoEntriesIsNotSaidToBeHeard() throws IOException {
+        try (Voters voters = new Voters(root, 3)) {
+            Switchboard network = voters.throughSwitchboard();
+            int leader = voters.found();
+            int follower = voters.allBut(leader)[0];
+            BooleanSupplier isHeard = () -> voters.status(voters.leader()).hears().contains(follower);
+            voters.await("it to be heard", isHeard);
+
+            network.isolate(follower);
+            voters.await("it to be missed", () -> !isHeard.getAsBoolean());
+            voters.await("it to hear none", () -> voters.status(follower).hears().isEmpty());
+            network.heal();
+            voters.await("it to be heard again", isHeard);
+
+            network.route(frame -> frame.kind() == Frame.Kind.APPEND && frame.to() == follower
+                    ? Fate.STALL
+                    : frame.kind() == Frame.Kind.VOTE ? Fate.LOSE : Fate.DELIVER);
+            voters.await("it to be missed again", () -> !isHeard.getAsBoolean());
         }
     }
 

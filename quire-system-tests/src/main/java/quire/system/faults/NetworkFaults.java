@@ -49,7 +49,8 @@ final class NetworkFaults {
     }
 
     static void controllerPortCut(Strike strike) {
-        cut(strike, WELL_BEYOND_THE_LIMIT, network -> network.cutPort(strike.victim, 2));
+        strike.testbed.network().cutPort(strike.victim, 2);
+        holdCut(strike, WELL_BEYOND_THE_LIMIT, strike.cluster.controllerNodes().contains(strike.victim));
     }
 
     /** It still answers over the connections that it opens itself. */
@@ -74,7 +75,21 @@ final class NetworkFaults {
 
     private static void cut(Strike strike, Duration length, Consumer<Network> how) {
         how.accept(strike.testbed.network());
-        Await.sleep(length);
+        holdCut(strike, length, false);
+    }
+
+    /** @param mustShow whether a bystander, asked halfway through, must know that something is wrong */
+    private static void holdCut(Strike strike, Duration length, boolean mustShow) {
+        long end = System.nanoTime() + length.toNanos();
+        Await.sleep(length.dividedBy(2));
+        if (mustShow) {
+            strike.others().stream()
+                    .filter(node -> node != strike.partner)
+                    .limit(1)
+                    .filter(node -> node.get("/api/cluster").body().contains("\"problems\":[]"))
+                    .forEach(node -> strike.mishap(node + " calls the cluster healthy during a cut"));
+        }
+        Await.sleep(Duration.ofNanos(Math.max(0, end - System.nanoTime())));
         strike.testbed.network().heal();
     }
 }
