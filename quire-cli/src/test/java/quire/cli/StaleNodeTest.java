@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ class StaleNodeTest {
     @Test
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     void butNotWhileItMayHoldTheOnlyCopyOfSomeUsage() {
-        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true, 0);
+        var holding = new NodeReport(7, 0, List.of(), List.of(), null, null, null, 0, true, 0, Set.of());
         afterOrder = report(true, drained(NodeState.READY, holding));
         assertThat(quire("decommission 7 --timeout 0")).isEqualTo(CommandFailure.FAILED);
 
@@ -99,7 +100,7 @@ class StaleNodeTest {
     @SuppressWarnings("NullAway") // The command reads nothing else of the report.
     private int decommission(ServingState standing, boolean hasLogs, int givenUpFiles) {
         var engine = new BrokerStatus(standing, null, null, null, null, null, null, null, null, hasLogs);
-        var own = new NodeReport(7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles);
+        var own = new NodeReport(7, 0, List.of(), List.of(), engine, null, null, 0, false, givenUpFiles, Set.of());
         afterOrder = report(true, drained(NodeState.READY, own));
         return quire("decommission 7 --timeout 0");
     }

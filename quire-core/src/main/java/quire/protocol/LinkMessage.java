@@ -3,7 +3,7 @@ package quire.protocol;
 import quire.model.Message;
 
 /**
- * Measures the queue on the way to a node. These travel with quiet journals' writes, so they wait as long as those do. The
+ * Tests the way to a node, or measures its queue. These travel with quiet journals' writes, so they wait as long as those do. The
  * links answer them, and the engine never sees one.
  */
 public sealed interface LinkMessage extends Message {
@@ -17,4 +17,7 @@ public sealed interface LinkMessage extends Message {
 
     /** @param arrivedNanos by the receiver's clock, so only changes in the difference mean anything */
     record DelayReport(long sentNanos, long arrivedNanos) implements LinkMessage {}
+
+    /** Sent back as an answer. It may wait for a connection, so unlike a probe it says nothing of queues. */
+    record Echo(long id, boolean answer) implements LinkMessage {}
 }

@@ -49,6 +49,7 @@ import quire.protocol.CopyMessage.WantBatches;
 import quire.protocol.CopyMessage.WantState;
 import quire.protocol.LinkMessage.DelayProbe;
 import quire.protocol.LinkMessage.DelayReport;
+import quire.protocol.LinkMessage.Echo;
 import quire.protocol.MoveMessage.AuditPieces;
 import quire.protocol.MoveMessage.CanContinue;
 import quire.protocol.MoveMessage.Handoffs;
@@ -147,6 +148,7 @@ public final class Messages {
                     DelayReport.class,
                     (m, out) -> out.int64(m.sentNanos()).int64(m.arrivedNanos()),
                     in -> new DelayReport(in.int64(), in.int64()))
+            .add(8, Echo.class, (m, out) -> out.int64(m.id()).bool(m.answer()), in -> new Echo(in.int64(), in.bool()))
             .add(
                     16,
                     WantState.class,

@@ -42,8 +42,8 @@ public final class ApiClient {
         }
     }
 
-    public NodeReport node() throws IOException {
-        return Json.read(call("GET", "api/node"), NodeReport.class);
+    public NodeReport node(boolean triesLinks) throws IOException {
+        return Json.read(call("GET", triesLinks ? "api/node?links" : "api/node"), NodeReport.class);
     }
 
     public ClusterReport cluster() throws IOException {

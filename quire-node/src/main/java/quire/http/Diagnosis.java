@@ -216,6 +216,11 @@ final class Diagnosis {
 
     private void checkLinks() {
         lesser.addAll(Links.ofVoters(survey).faultsAmong(survey.voters()));
+        if (survey.current()) {
+            List<Integer> atWork =
+                    survey.addresses().keySet().stream().filter(survey::isAtWork).toList();
+            lesser.addAll(Links.ofNodes(survey).faultsAmong(atWork));
+        }
     }
 
     private void checkCopies(List<Journal> journals) {

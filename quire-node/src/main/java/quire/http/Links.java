@@ -12,6 +12,11 @@ record Links(String noun, String port, BiPredicate<Integer, Integer> works) {
         return new Links("controllers", "quorum", survey::hearEachOther);
     }
 
+    /** Known only if the survey is current. */
+    static Links ofNodes(Survey survey) {
+        return new Links("nodes", "peer", survey::reachEachOther);
+    }
+
     /** Whether so many of the nodes all reach each other. */
     boolean join(int count, List<Integer> nodes) {
         return count == 0

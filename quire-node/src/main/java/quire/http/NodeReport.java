@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import quire.storage.StoreStats;
  * @param quorum null unless the node is a controller
  * @param holdsUsage whether its disk may be needed for the tenants' totals. Only decommissioning ends that.
  * @param givenUpFiles how many files of messages that were set aside are on its disk
+ * @param reaches the nodes that have just answered it on the peer port; empty unless it was asked to try its links
  */
 public record NodeReport(
         int id,
@@ -32,7 +34,8 @@ public record NodeReport(
         StoreStats storage,
         long metadataVersion,
         boolean holdsUsage,
-        int givenUpFiles) {
+        int givenUpFiles,
+        Set<Integer> reaches) {
     private static final int STUCK_AFTER_SECONDS = 5;
 
     NodeReport(
@@ -42,19 +45,21 @@ public record NodeReport(
             List<String> warnings,
             BrokerStatus engine,
             @Nullable QuorumStatus quorum,
-            StoreStats storage) {
-        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0);
+            StoreStats storage,
+            Set<Integer> reaches) {
+        this(id, uptimeMillis, notReady, warnings, engine, quorum, storage, 0, false, 0, reaches);
     }
 
     /** Blocks. It looks for files last, since a log that was gone by then has been set aside in them. */
-    static NodeReport take(NodeView node) {
+    static NodeReport take(NodeView node, boolean triesLinks) {
+        Set<Integer> reaches = triesLinks ? node.reachedNodes() : Set.of();
         BrokerStatus engine = statusOf(node).join();
-        return of(node, engine, node.givenUpFiles());
+        return of(node, engine, node.givenUpFiles(), reaches);
     }
 
     /** For health checks and metrics, which mustn't wait for the disk, and so know of no files. */
     static CompletableFuture<NodeReport> brief(NodeView node) {
-        return statusOf(node).thenApply(engine -> of(node, engine, 0));
+        return statusOf(node).thenApply(engine -> of(node, engine, 0, Set.of()));
     }
 
     /** Fails with an {@link ApiException} if the engine thread is stuck. */
@@ -67,7 +72,7 @@ public record NodeReport(
                 });
     }
 
-    private static NodeReport of(NodeView node, BrokerStatus engine, int givenUpFiles) {
+    private static NodeReport of(NodeView node, BrokerStatus engine, int givenUpFiles, Set<Integer> reaches) {
         QuorumStatus quorum = node.quorum().orElse(null);
         var reasons = new ArrayList<>(node.stalls());
         if (quorum != null && !quorum.mayVote()) {
@@ -97,7 +102,8 @@ public record NodeReport(
                 node.storage(),
                 node.broker().cluster().version(),
                 !node.hasHandedOverUsage(),
-                givenUpFiles);
+                givenUpFiles,
+                reaches);
     }
 
     boolean mayVote() {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ public interface NodeView {
     long usageSinceMillis();
 
     KafkaStats clients();
+
+    /** The running nodes that answer it on the peer port now. It may wait 1.5 s, so not for the port's thread. */
+    Set<Integer> reachedNodes();
 
     /** What it has sent to other nodes since it started. */
     long peerSentBytes();

@@ -34,7 +34,7 @@ final class Routes {
                 health.report().thenApply(report -> serving(report.engine().standing()));
             case "GET /health/ready" -> health.report().thenApply(Routes::readiness);
             case "GET /metrics" -> slowly(() -> Metrics.scrape(report(), node));
-            case "GET /api/node" -> slowly(() -> Response.json(NodeReport.take(node)));
+            case "GET /api/node" -> slowly(() -> Response.json(NodeReport.take(node, request.has("links"))));
             case "GET /api/cluster" -> slowly(() -> Response.json(cluster()));
             case "GET /api/safe-to-stop" -> slowly(() -> Response.json(safeToStop(request.number("node"))));
             case "GET /api/stray-nodes" -> slowly(() -> Response.json(StrayNodes.find(node)));
@@ -100,13 +100,13 @@ final class Routes {
 
     private ClusterReport cluster() {
         return Diagnosis.of(
-                Survey.take(node),
+                Survey.take(node, true),
                 node.broker().cluster().catalog(),
                 node.broker().nodeId());
     }
 
     private StopCheck safeToStop(int id) {
-        Survey survey = Survey.take(node);
+        Survey survey = Survey.take(node, true);
         if (survey.current() && !survey.addresses().containsKey(id)) {
             throw new ApiException(ApiException.NOT_FOUND, "there is no node " + id);
         }

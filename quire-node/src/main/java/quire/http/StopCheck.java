@@ -1,7 +1,12 @@
 package quire.http;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
 import quire.broker.BrokerStatus.Damage;
 import quire.model.JournalRow;
 
@@ -9,7 +14,7 @@ import quire.model.JournalRow;
  * Whether every journal could still commit, and the controllers still decide, without one node: {@code
  * /api/safe-to-stop}. It reserves nothing, so check and stop one node at a time.
  *
- * @param journals those that would be left with fewer than two whole copies in sync
+ * @param journals those that would be left with fewer than two whole copies in sync, or whose copies couldn't go on
  * @param controllers those that must vote, or be heard, again first
  * @param reasons all that is in the way, for people
  */
@@ -19,12 +24,13 @@ public record StopCheck(
     /** @param current whether a controller confirmed that the survey's topology is up to date */
     static StopCheck of(int node, Survey survey, boolean current) {
         var reasons = new ArrayList<String>();
-        List<JournalRow> needy = survey.topology().journals().stream()
+        List<JournalRow> held = survey.topology().journals().stream()
                 .filter(row -> row.replicas().contains(node))
-                .filter(row ->
-                        copies(row, survey).stream().filter(id -> id != node).count() < JournalRow.MIN_COPIES)
                 .toList();
-        List<Integer> journals = needy.stream().map(JournalRow::id).toList();
+        List<JournalRow> needy = held.stream()
+                .filter(row -> without(node, copies(row, survey)).size() < JournalRow.MIN_COPIES)
+                .toList();
+        var journals = new TreeSet<>(needy.stream().map(JournalRow::id).toList());
         if (!needy.isEmpty()) {
             List<Integer> behind = needy.stream()
                     .flatMap(row -> row.replicas().stream()
@@ -32,7 +38,7 @@ public record StopCheck(
                     .distinct()
                     .sorted()
                     .toList();
-            reasons.add(Phrases.of("journal", journals) + " would have fewer than two copies in sync; wait for "
+            reasons.add(Phrases.of("journal", List.copyOf(journals)) + " would have fewer than two copies in sync; wait for "
                     + Phrases.of("node", behind));
             List<Integer> holed = behind.stream()
                     .filter(id -> needy.stream().anyMatch(row -> survey.damage(id, row) != Damage.NONE))
@@ -40,6 +46,15 @@ public record StopCheck(
             if (!holed.isEmpty()) {
                 reasons.add("damaged data on " + Phrases.of("node", holed) + " must be mended first");
             }
+        }
+        if (current) {
+            Map<String, List<Integer>> stalled = new LinkedHashMap<>();
+            held.stream().filter(row -> !journals.contains(row.id())).forEach(row -> whyNoWrites(node, row, survey)
+                    .ifPresent(why -> stalled.computeIfAbsent(why, _ -> new ArrayList<>()).add(row.id())));
+            stalled.forEach((why, ids) -> {
+                reasons.add(Phrases.of("journal", ids) + " might take no writes: " + why);
+                journals.addAll(ids);
+            });
         }
         List<Integer> controllers = controllersInTheWay(node, survey);
         if (!controllers.isEmpty()) {
@@ -49,7 +64,39 @@ public record StopCheck(
         if (!current) {
             reasons.add("no controller answers, so the node's journals couldn't be handed over");
         }
-        return new StopCheck(node, reasons.isEmpty(), journals, controllers, reasons);
+        return new StopCheck(node, reasons.isEmpty(), List.copyOf(journals), controllers, reasons);
+    }
+
+    /** For a journal that would keep enough copies in sync. An idle one keeps those that could commit nothing, too. */
+    private static Optional<String> whyNoWrites(int node, JournalRow row, Survey survey) {
+        List<Integer> left = without(node, copies(row, survey));
+        List<Integer> full = left.stream().filter(survey::isFull).toList();
+        long withRoomNow = survey.inSync(row).stream().filter(id -> !survey.isFull(id)).count();
+        // If it takes none already, the stop may be what gives it room.
+        if (withRoomNow >= JournalRow.MIN_COPIES && left.size() - full.size() < JournalRow.MIN_COPIES) {
+            return Optional.of("no disk space on " + Phrases.of("node", full));
+        }
+        Links links = Links.ofNodes(survey);
+        if (!links.join(JournalRow.MIN_COPIES, left)) {
+            return links.faultsAmong(left).stream().findFirst();
+        }
+        // Any of the voters may be the next controller, and it fences a node that it can't reach.
+        List<Integer> heirs = Objects.equals(survey.controller(), node)
+                ? without(node, survey.voters()).stream().filter(survey::isAtWork).toList()
+                : List.of();
+        for (int heir : heirs) {
+            List<Integer> reached = left.stream()
+                    .filter(id -> id == heir || survey.reachEachOther(heir, id))
+                    .toList();
+            if (!links.join(JournalRow.MIN_COPIES, reached)) {
+                return Optional.of("controller " + heir + " may take over, and doesn't reach its copies");
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static List<Integer> without(int node, List<Integer> nodes) {
+        return nodes.stream().filter(id -> id != node).toList();
     }
 
     /** A replica with holes is no copy, unless all have holes that none can mend: then waiting would gain nothing. */

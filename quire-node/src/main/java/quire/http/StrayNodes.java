@@ -18,9 +18,9 @@ final class StrayNodes {
     static List<Integer> find(NodeView self) {
         var _ = self.syncedCatalog();
         long version = self.broker().cluster().version();
-        List<Integer> strays = of(Survey.take(self), version);
+        List<Integer> strays = of(Survey.take(self, false), version);
         for (int taken = 1; taken < SURVEYS && !strays.isEmpty(); taken++) {
-            strays = of(Survey.take(self), version);
+            strays = of(Survey.take(self, false), version);
         }
         return strays;
     }

@@ -51,10 +51,14 @@ record Survey(
         this(topology, controllers, addresses, reports, Set.of(), true);
     }
 
-    /** Blocks while it asks the controller, and all the nodes at once. */
-    static Survey take(NodeView self) {
+    /**
+     * Blocks while it asks the controller, and all the nodes at once.
+     *
+     * @param triesLinks whether the running nodes are to try their links, if there is a controller to say which those are
+     */
+    static Survey take(NodeView self, boolean triesLinks) {
         boolean hasController = self.broker().sync().join();
-        Map<Integer, NodeReport> reports = askAll(self);
+        Map<Integer, NodeReport> reports = askAll(self, triesLinks && hasController);
         // Again, or the report of a node that has restarted meanwhile would vouch for what its last run had in sync.
         boolean current = hasController && self.broker().sync().join();
         ClusterState cluster = self.broker().cluster();
@@ -74,26 +78,28 @@ record Survey(
         return addresses;
     }
 
-    private static Map<Integer, NodeReport> askAll(NodeView self) {
+    private static Map<Integer, NodeReport> askAll(NodeView self, boolean triesLinks) {
         Topology topology = self.broker().cluster().topology();
         var reports = new ConcurrentHashMap<Integer, NodeReport>();
         int ownId = self.broker().nodeId();
         try (var askers = Executors.newVirtualThreadPerTaskExecutor()) {
             addresses(self, topology).forEach((id, address) -> {
                 NodeInfo known = topology.node(id);
-                Duration patience = known == null || known.isRunning() ? PATIENCE : PATIENCE_WITH_THE_FENCED;
+                boolean isFenced = known != null && !known.isRunning();
+                Duration patience = isFenced ? PATIENCE_WITH_THE_FENCED : PATIENCE;
                 if (id != ownId) {
-                    askers.execute(() -> ask(id, new ApiClient(address, patience, Access.ofNode(self.tls())), reports));
+                    var node = new ApiClient(address, patience, Access.ofNode(self.tls()));
+                    askers.execute(() -> ask(id, node, triesLinks && !isFenced, reports));
                 }
             });
-            reports.put(ownId, NodeReport.take(self));
+            reports.put(ownId, NodeReport.take(self, triesLinks));
         }
         return reports;
     }
 
-    private static void ask(int id, ApiClient node, Map<Integer, NodeReport> reports) {
+    private static void ask(int id, ApiClient node, boolean triesLinks, Map<Integer, NodeReport> reports) {
         try {
-            NodeReport report = node.node();
+            NodeReport report = node.node(triesLinks);
             if (report.id() == id) {
                 reports.put(id, report);
             }
@@ -105,10 +111,25 @@ record Survey(
     /** The in-sync members that are at work, by the controller's account and by their own. */
     List<Integer> inSync(JournalRow row) {
         return topology.inSyncNodes(row).stream()
-                .filter(id -> reports.containsKey(id)
-                        && reports.get(id).engine().standing().admitsClients())
+                .filter(this::isAtWork)
                 .sorted()
                 .toList();
+    }
+
+    boolean isAtWork(int id) {
+        return topology.node(id) instanceof NodeInfo known
+                && known.isRunning()
+                && reports.get(id) instanceof NodeReport report
+                && report.engine().standing().admitsClients();
+    }
+
+    /** An answer to either has shown that the link works both ways. */
+    boolean reachEachOther(int node, int other) {
+        return reaches(node, other) || reaches(other, node);
+    }
+
+    private boolean reaches(int node, int other) {
+        return reports.get(node) instanceof NodeReport report && report.reaches().contains(other);
     }
 
     NodeInfo.Duty duty(int id) {

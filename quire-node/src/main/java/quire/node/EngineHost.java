@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Broker;
 import quire.broker.EngineConfig;
@@ -20,6 +22,7 @@ import quire.controller.Controller;
 import quire.model.Bookmark;
 import quire.model.Member;
 import quire.model.Message;
+import quire.model.NodeInfo;
 import quire.model.Ticks;
 import quire.model.Topology;
 import quire.pacing.Pace;
@@ -224,6 +227,13 @@ final class EngineHost implements Host, PeerLinks.Receiver {
     @Override
     public long clusterId() {
         return store.clusterId();
+    }
+
+    Set<Integer> reachedNodes() {
+        return links.reachedAmong(engine.cluster().topology().nodes().values().stream()
+                .filter(node -> node.isRunning() && node.id() != config.id())
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet()));
     }
 
     long peerSentBytes() {

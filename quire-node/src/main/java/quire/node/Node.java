@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -215,6 +216,11 @@ public final class Node implements NodeView {
     @Override
     public Optional<QuorumStatus> quorum() {
         return Optional.ofNullable(voter).map(Voter::status);
+    }
+
+    @Override
+    public Set<Integer> reachedNodes() {
+        return host.reachedNodes();
     }
 
     @Override

@@ -70,6 +70,7 @@ public final class PeerLinks implements Network {
     private final Receiver receiver;
     private final Shaper shaper;
     private final Frames frames = new Frames();
+    private final Echoes echoes = new Echoes(this::send);
     private final Map<Integer, Address> addresses;
     private final Int2ObjectOpenHashMap<Link[]> links = new Int2ObjectOpenHashMap<>();
     private final ArrayDeque<Link> unflushed = new ArrayDeque<>();
@@ -107,6 +108,13 @@ public final class PeerLinks implements Network {
     /** Blocks, so not for the loop's own thread. */
     public void close() {
         sockets.close();
+    }
+
+    /** Those of the nodes that answer now, over the connections that replication uses. Blocks, so not for the loop either. */
+    public Set<Integer> reachedAmong(Set<Integer> nodes) {
+        Set<Integer> reached = new HashSet<>(nodes);
+        reached.removeAll(echoes.silentAmong(nodes));
+        return reached;
     }
 
     public void topologyChanged(Topology newTopology) {
@@ -276,6 +284,7 @@ public final class PeerLinks implements Network {
                 send(from.node(), new LinkMessage.DelayReport(sentNanos, System.nanoTime()));
             case LinkMessage.DelayReport(long sentNanos, long arrivedNanos) ->
                 shaper.onReport(from.node(), sentNanos, arrivedNanos);
+            case LinkMessage.Echo echo -> echoes.receive(from.node(), echo);
             default -> receiver.receive(from, message);
         }
     }

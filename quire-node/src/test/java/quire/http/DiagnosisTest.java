@@ -59,6 +59,14 @@ class DiagnosisTest {
     }
 
     @Test
+    void soAreNodesThatAreInSyncButDoNotReachEachOther() {
+        ClusterReport report = scene.cut(4, 5).diagnose();
+
+        assertThat(report.health()).isEqualTo(Health.DEGRADED);
+        assertThat(report.problems()).containsExactly("nodes 4 and 5 are out of touch on the peer port");
+    }
+
+    @Test
     void aLostFollowerCostsOnlyTheSpareCopy() {
         ClusterReport report = scene.fence(4).diagnose();
 

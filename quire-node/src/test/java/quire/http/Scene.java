@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ import quire.storage.StoreStats;
 /** A cluster as a survey might find it. At first all is well; nodes 1 to 3 are controllers, and 1 leads them. */
 final class Scene {
     private static final List<Integer> CONTROLLERS = List.of(1, 2, 3);
+    private static final Set<Integer> ALL = Set.of(1, 2, 3, 4, 5, 6);
     private static final BrokerStatus.Moves NO_MOVES = new BrokerStatus.Moves(0, 0, 0, List.of());
     private static final QuorumStatus VOTING = voting(Set.of(1, 2, 3));
 
@@ -79,6 +81,20 @@ final class Scene {
         return this;
     }
 
+    /** They stay in sync, as idle journals' members do. */
+    Scene cut(int one, int other) {
+        return miss(one, other).miss(other, one);
+    }
+
+    private Scene miss(int id, int other) {
+        reports.computeIfPresent(id, (_, was) -> {
+            Set<Integer> reaches = new HashSet<>(was.reaches());
+            reaches.remove(other);
+            return new NodeReport(id, 0, List.of(), List.of(), was.engine(), was.quorum(), was.storage(), reaches);
+        });
+        return this;
+    }
+
     /** It has caught up once, so it still may vote. */
     Scene hearOnly(int voter, Integer... others) {
         reports.put(voter, report(voter, ServingState.SERVING, voting(Set.of(others))));
@@ -126,7 +142,7 @@ final class Scene {
                     List.of(),
                     List.of(),
                     true);
-            return new NodeReport(id, 0, List.of(), List.of(), engine, was.quorum(), was.storage());
+            return new NodeReport(id, 0, List.of(), List.of(), engine, was.quorum(), was.storage(), was.reaches());
         });
         return this;
     }
@@ -165,6 +181,7 @@ final class Scene {
                 List.of(),
                 engine,
                 CONTROLLERS.contains(id) ? quorum : null,
-                new StoreStats(none, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+                new StoreStats(none, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+                ALL);
     }
 }

@@ -63,6 +63,34 @@ class StopCheckTest {
     }
 
     @Test
+    void twoCopiesThatDoNotReachEachOtherAreNotEnough() {
+        Survey survey = scene.cut(5, 6).survey();
+
+        assertThat(StopCheck.of(4, survey, true).reasons())
+                .containsExactly("journal 1 might take no writes: nodes 5 and 6 are out of touch on the peer port");
+        assertThat(StopCheck.of(4, survey, true).journals()).containsExactly(1);
+        assertThat(StopCheck.of(5, survey, true).safe()).isTrue();
+        assertThat(StopCheck.of(1, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void norAreTwoOfWhichTheNextControllerWouldFenceOne() {
+        Survey survey = scene.cut(3, 4).survey();
+
+        assertThat(StopCheck.of(1, survey, true).journals()).containsExactly(0);
+        assertThat(StopCheck.of(2, survey, true).safe()).isTrue();
+    }
+
+    @Test
+    void norAreTwoOfWhichOneIsFullUnlessWritesHaveStoppedAnyway() {
+        assertThat(StopCheck.of(4, scene.fill(5).survey(), true).reasons())
+                .containsExactly("journal 1 might take no writes: no disk space on node 5");
+        assertThat(StopCheck.of(5, scene.survey(), true).safe()).isTrue();
+
+        assertThat(StopCheck.of(5, scene.fill(6).survey(), true).safe()).isTrue();
+    }
+
+    @Test
     void nothingIsSafeOnMetadataThatNoControllerConfirms() {
         assertThat(StopCheck.of(6, scene.survey(), false).safe()).isFalse();
     }

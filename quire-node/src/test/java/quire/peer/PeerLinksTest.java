@@ -20,8 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -69,6 +71,27 @@ class PeerLinksTest {
 
         one.await("broken 2");
         one.await("refused 2");
+    }
+
+    @Test
+    void aNodeIsReachedOnlyIfItAnswersNowThoughItsConnectionIsOpen() throws Exception {
+        Peer one = new Peer(1, 10, 5);
+        Peer two = new Peer(2, 20, 5);
+        two.sendUntil(1, one, "2/20 " + PULL);
+        assertThat(IntStream.range(0, 20).mapToObj(_ -> one.links.reachedAmong(Set.of(2))).anyMatch(Set.of(2)::equals))
+                .isTrue();
+
+        var thaw = new CompletableFuture<Void>();
+        two.loop.execute(() -> {
+            two.seen.add("frozen");
+            thaw.join();
+        });
+        two.await("frozen");
+        try {
+            assertThat(one.links.reachedAmong(Set.of(2))).isEmpty();
+        } finally {
+            thaw.complete(null);
+        }
     }
 
     @Test

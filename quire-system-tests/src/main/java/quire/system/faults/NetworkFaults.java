@@ -41,7 +41,8 @@ final class NetworkFaults {
     }
 
     static void twoNodeCut(Strike strike) {
-        cut(strike, network -> cutBetween(network, strike.victim, strike.partner));
+        cutBetween(strike.testbed.network(), strike.victim, strike.partner);
+        holdCut(strike, Strike.BEYOND_THE_LIMIT, true);
     }
 
     static void peerPortCut(Strike strike) {
