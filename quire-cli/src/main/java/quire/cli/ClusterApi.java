@@ -63,8 +63,8 @@ final class ClusterApi {
     private Optional<ClusterReport> accountOf(ClusterReport.Node node, Duration patience) {
         try {
             Address address = Bootstrap.parse(node.address());
-            var _ = new ApiClient(address, patience, bootstrap.access()).notReady();
-            return Optional.of(of(address).cluster());
+            var _ = new ApiClient(node.id(), address, patience, bootstrap.access()).notReady();
+            return Optional.of(of(node.id(), node.address()).cluster());
         } catch (IOException | ApiException _) {
             return Optional.empty();
         }
@@ -138,14 +138,14 @@ final class ClusterApi {
         });
     }
 
-    ApiClient of(Address node) {
-        return new ApiClient(node, TIMEOUT, bootstrap.access());
+    ApiClient of(int id, String address) {
+        return new ApiClient(id, Bootstrap.parse(address), TIMEOUT, bootstrap.access());
     }
 
     <T> T call(Call<T> call) {
         Address node = bestPlaced();
         try {
-            return call.on(of(node));
+            return call.on(new ApiClient(node, TIMEOUT, bootstrap.access()));
         } catch (IOException e) {
             throw new CommandFailure(CommandFailure.UNREACHABLE, "lost touch with " + node + ": " + e.getMessage());
         }

@@ -111,7 +111,7 @@ final class ControllerCommand {
             // leader.
             Voter first =
                     waiting.stream().filter(Voter::needsOperator).findFirst().orElse(waiting.getFirst());
-            api.of(Bootstrap.parse(first.address())).acceptControllerLoss();
+            api.of(first.node(), first.address()).acceptControllerLoss();
             List<Integer> told = waiting.stream().map(Voter::node).toList();
             output.print(
                     Map.of("nodes", told, "lossAccepted", true),

@@ -50,7 +50,8 @@ final class DecommissionCommand implements Runnable {
                 .map(ClusterReport.Node::report)
                 .orElse(null);
         if (own != null && own.givenUpFiles() > 0) {
-            throw new CommandFailure("node " + id + " holds no replicas now, but KEEP ITS DISK: its store has messages that"
+            throw new CommandFailure("node " + id
+                    + " holds no replicas now, but KEEP ITS DISK: its store has messages that"
                     + " were set aside, in given-up files (" + own.givenUpFiles() + "), and there may be no other copy."
                     + " Move those elsewhere or delete them, and run this again");
         }
@@ -92,8 +93,10 @@ final class DecommissionCommand implements Runnable {
         if (report.holdsUsage()) {
             return List.of("the tenants' usage that it holds isn't on two other nodes yet; if that lasts, see its log");
         }
-        return report.engine().standing() == ServingState.STARTING || report.engine().hasLogs()
-                ? List.of("it has yet to drop its logs, or to set their messages aside; if that lasts, see `quire status`")
+        return report.engine().standing() == ServingState.STARTING
+                        || report.engine().hasLogs()
+                ? List.of(
+                        "it has yet to drop its logs, or to set their messages aside; if that lasts, see `quire status`")
                 : List.of();
     }
 }

@@ -37,7 +37,7 @@ final class LossSurvey {
     static LossSurvey take(ClusterApi api, Map<Integer, String> addresses) {
         SortedMap<Integer, Holdings> byNode = new TreeMap<>();
         addresses.forEach((node, address) ->
-                ask(api, address, ApiClient::holdings).ifPresent(holdings -> byNode.put(node, holdings)));
+                ask(api, node, address, ApiClient::holdings).ifPresent(holdings -> byNode.put(node, holdings)));
         return new LossSurvey(byNode);
     }
 
@@ -49,9 +49,9 @@ final class LossSurvey {
     }
 
     /** A preview must not stand in the way of the cure, so a node that fails to answer only counts as unheard. */
-    static <T> Optional<T> ask(ClusterApi api, String address, ClusterApi.Call<T> question) {
+    static <T> Optional<T> ask(ClusterApi api, int node, String address, ClusterApi.Call<T> question) {
         try {
-            return Optional.of(question.on(api.of(Bootstrap.parse(address))));
+            return Optional.of(question.on(api.of(node, address)));
         } catch (IOException | ApiException _) {
             return Optional.empty();
         }

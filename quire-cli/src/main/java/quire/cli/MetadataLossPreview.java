@@ -45,7 +45,7 @@ final class MetadataLossPreview {
                 .toList();
         List<CatalogReport> logs = new ArrayList<>();
         for (Voter voter : leaders.isEmpty() ? voters : leaders) {
-            if (!(LossSurvey.ask(api, voter.address(), ApiClient::controllerCatalog)
+            if (!(LossSurvey.ask(api, voter.node(), voter.address(), ApiClient::controllerCatalog)
                             .orElse(null)
                     instanceof CatalogReport log)) {
                 return "Controller " + voter.node()
@@ -60,14 +60,16 @@ final class MetadataLossPreview {
         Map<Integer, String> answering = new TreeMap<>();
         var unasked = new TreeMap<>(latest.nodes());
         unasked.putAll(LossSurvey.answering(cluster));
-        Set<Integer> asked = new HashSet<>();
+        Set<Map.Entry<Integer, String>> asked = new HashSet<>();
         while (unasked.pollFirstEntry() instanceof Map.Entry<Integer, String> node) {
-            if (asked.add(node.getKey())) {
-                LossSurvey.ask(api, node.getValue(), ApiClient::catalog).ifPresent(catalog -> {
-                    answering.put(node.getKey(), node.getValue());
-                    catalog.nodes().forEach(unasked::putIfAbsent);
-                    preview.compare(catalog);
-                });
+            // Another node may know a later address of one that didn't answer.
+            if (!answering.containsKey(node.getKey()) && asked.add(node)) {
+                LossSurvey.ask(api, node.getKey(), node.getValue(), ApiClient::catalog)
+                        .ifPresent(catalog -> {
+                            answering.put(node.getKey(), node.getValue());
+                            catalog.nodes().forEach(unasked::putIfAbsent);
+                            preview.compare(catalog);
+                        });
             }
         }
         return preview.describe(LossSurvey.take(api, answering));

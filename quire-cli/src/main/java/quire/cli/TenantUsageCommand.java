@@ -88,7 +88,7 @@ final class TenantUsageCommand implements Callable<Integer> {
         Map<Counter, Totals> latest = new HashMap<>();
         for (ClusterReport.Node node : cluster.nodes()) {
             try {
-                NodeUsage share = new TenantClient(api.of(Bootstrap.parse(node.address()))).usage(tenant);
+                NodeUsage share = new TenantClient(api.of(node.id(), node.address())).usage(tenant);
                 share.tenants().forEach(usage -> add(usage.withoutTraffic()));
                 List<Totals> own = share.tenants().stream().map(Usage::traffic).toList();
                 note(new Share(share.node(), share.sinceMillis(), own), latest);

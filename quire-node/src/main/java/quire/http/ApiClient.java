@@ -19,14 +19,24 @@ import quire.model.NodeInfo;
  * ApiException} if it refuses. It uses the JDK's older HTTP client, which starts sooner and keeps no threads.
  */
 public final class ApiClient {
+    /** Names the node that a request is meant for. Any other refuses it. */
+    static final String MEANT_FOR = "Quire-Node";
+
     private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
     private final Address node;
+    private final @Nullable Integer id;
     private final Access access;
     private final int timeoutMillis;
 
-    /** @param node its client port, as it advertises it */
+    /** @param node the client port of whichever node is there, for questions that any may answer */
     public ApiClient(Address node, Duration timeout, Access access) {
+        this(null, node, timeout, access);
+    }
+
+    /** @param id a new node may have a lost one's address, and then this one counts as not answering */
+    public ApiClient(@Nullable Integer id, Address node, Duration timeout, Access access) {
+        this.id = id;
         this.access = access;
         this.node = node;
         this.timeoutMillis = (int) timeout.toMillis();
@@ -113,6 +123,9 @@ public final class ApiClient {
             connection.setReadTimeout(timeoutMillis);
             connection.setRequestMethod(method);
             connection.setRequestProperty("Content-Type", Json.TYPE);
+            if (id != null) {
+                connection.setRequestProperty(MEANT_FOR, id.toString());
+            }
             access.apply(connection);
             if (body.length > 0) {
                 connection.setDoOutput(true);
@@ -121,6 +134,9 @@ public final class ApiClient {
             int status = connection.getResponseCode();
             if (status == Response.OK) {
                 return connection.getInputStream().readAllBytes();
+            }
+            if (status == ApiException.MISDIRECTED) {
+                throw new IOException("another node than " + id + " answers at " + node);
             }
             InputStream reason = connection.getErrorStream();
             throw new ApiException(

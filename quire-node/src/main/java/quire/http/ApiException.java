@@ -7,6 +7,7 @@ public final class ApiException extends RuntimeException {
     static final int FORBIDDEN = 403;
     static final int NOT_FOUND = 404;
     static final int CONFLICT = 409;
+    static final int MISDIRECTED = 421;
     static final int TOO_MANY_REQUESTS = 429;
     static final int UNAVAILABLE = 503;
 

@@ -217,8 +217,9 @@ final class Diagnosis {
     private void checkLinks() {
         lesser.addAll(Links.ofVoters(survey).faultsAmong(survey.voters()));
         if (survey.current()) {
-            List<Integer> atWork =
-                    survey.addresses().keySet().stream().filter(survey::isAtWork).toList();
+            List<Integer> atWork = survey.addresses().keySet().stream()
+                    .filter(survey::isAtWork)
+                    .toList();
             lesser.addAll(Links.ofNodes(survey).faultsAmong(atWork));
         }
     }

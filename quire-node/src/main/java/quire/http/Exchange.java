@@ -27,10 +27,12 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
 
     private static final int SECONDS_TO_FINISH = 60;
 
+    private final String nodeId;
     private final Routes routes;
     private final Doorkeeper doorkeeper;
 
-    Exchange(Routes routes, Doorkeeper doorkeeper) {
+    Exchange(int nodeId, Routes routes, Doorkeeper doorkeeper) {
+        this.nodeId = Integer.toString(nodeId);
         this.routes = routes;
         this.doorkeeper = doorkeeper;
     }
@@ -77,9 +79,13 @@ final class Exchange extends SimpleChannelInboundHandler<FullHttpRequest> {
             String path = uri.path();
             Map<String, List<String>> parameters = uri.parameters();
             byte[] body = ByteBufUtil.getBytes(request.content());
-            return doorkeeper
-                    .check(context.channel(), path, request.headers())
-                    .thenCompose(pass -> routes.answer(new Request(method, path, parameters, body, pass)));
+            boolean isForUs = request.headers().get(ApiClient.MEANT_FOR, nodeId).equals(nodeId);
+            return doorkeeper.check(context.channel(), path, request.headers()).thenCompose(pass -> {
+                if (!isForUs) {
+                    throw new ApiException(ApiException.MISDIRECTED, "that is meant for another node");
+                }
+                return routes.answer(new Request(method, path, parameters, body, pass));
+            });
         } catch (IllegalArgumentException e) {
             throw new ApiException(ApiException.BAD_REQUEST, "the URL is malformed");
         }

@@ -79,10 +79,12 @@ public record NodeReport(
             reasons.add((quorum.needsOperator() ? "" : "may not vote yet: ") + quorum.waitingFor());
         }
         Tls tls = node.tls();
-        List<String> warnings = new ArrayList<>(tls == null ? List.of() : tls.folder().warnings());
+        List<String> warnings =
+                new ArrayList<>(tls == null ? List.of() : tls.folder().warnings());
         if (givenUpFiles > 0) {
-            warnings.add("the given-up files in its store may be the only copy of their messages; see \"Messages that were"
-                    + " set aside\" in the runbook");
+            warnings.add(
+                    "the given-up files in its store may be the only copy of their messages; see \"Messages that were"
+                            + " set aside\" in the runbook");
         }
         reasons.addAll(tls == null ? List.of() : tls.folder().expired());
         // A node that waits to be registered by controllers that wait for an operator has only the one thing to say.

@@ -38,8 +38,8 @@ public record StopCheck(
                     .distinct()
                     .sorted()
                     .toList();
-            reasons.add(Phrases.of("journal", List.copyOf(journals)) + " would have fewer than two copies in sync; wait for "
-                    + Phrases.of("node", behind));
+            reasons.add(Phrases.of("journal", List.copyOf(journals))
+                    + " would have fewer than two copies in sync; wait for " + Phrases.of("node", behind));
             List<Integer> holed = behind.stream()
                     .filter(id -> needy.stream().anyMatch(row -> survey.damage(id, row) != Damage.NONE))
                     .toList();
@@ -49,8 +49,11 @@ public record StopCheck(
         }
         if (current) {
             Map<String, List<Integer>> stalled = new LinkedHashMap<>();
-            held.stream().filter(row -> !journals.contains(row.id())).forEach(row -> whyNoWrites(node, row, survey)
-                    .ifPresent(why -> stalled.computeIfAbsent(why, _ -> new ArrayList<>()).add(row.id())));
+            held.stream()
+                    .filter(row -> !journals.contains(row.id()))
+                    .forEach(row -> whyNoWrites(node, row, survey)
+                            .ifPresent(why -> stalled.computeIfAbsent(why, _ -> new ArrayList<>())
+                                    .add(row.id())));
             stalled.forEach((why, ids) -> {
                 reasons.add(Phrases.of("journal", ids) + " might take no writes: " + why);
                 journals.addAll(ids);
@@ -71,7 +74,8 @@ public record StopCheck(
     private static Optional<String> whyNoWrites(int node, JournalRow row, Survey survey) {
         List<Integer> left = without(node, copies(row, survey));
         List<Integer> full = left.stream().filter(survey::isFull).toList();
-        long withRoomNow = survey.inSync(row).stream().filter(id -> !survey.isFull(id)).count();
+        long withRoomNow =
+                survey.inSync(row).stream().filter(id -> !survey.isFull(id)).count();
         // If it takes none already, the stop may be what gives it room.
         if (withRoomNow >= JournalRow.MIN_COPIES && left.size() - full.size() < JournalRow.MIN_COPIES) {
             return Optional.of("no disk space on " + Phrases.of("node", full));
@@ -82,7 +86,9 @@ public record StopCheck(
         }
         // Any of the voters may be the next controller, and it fences a node that it can't reach.
         List<Integer> heirs = Objects.equals(survey.controller(), node)
-                ? without(node, survey.voters()).stream().filter(survey::isAtWork).toList()
+                ? without(node, survey.voters()).stream()
+                        .filter(survey::isAtWork)
+                        .toList()
                 : List.of();
         for (int heir : heirs) {
             List<Integer> reached = left.stream()

@@ -88,7 +88,7 @@ record Survey(
                 boolean isFenced = known != null && !known.isRunning();
                 Duration patience = isFenced ? PATIENCE_WITH_THE_FENCED : PATIENCE;
                 if (id != ownId) {
-                    var node = new ApiClient(address, patience, Access.ofNode(self.tls()));
+                    var node = new ApiClient(id, address, patience, Access.ofNode(self.tls()));
                     askers.execute(() -> ask(id, node, triesLinks && !isFenced, reports));
                 }
             });
@@ -99,10 +99,7 @@ record Survey(
 
     private static void ask(int id, ApiClient node, boolean triesLinks, Map<Integer, NodeReport> reports) {
         try {
-            NodeReport report = node.node(triesLinks);
-            if (report.id() == id) {
-                reports.put(id, report);
-            }
+            reports.put(id, node.node(triesLinks));
         } catch (IOException | ApiException _) {
             // Its absence from the reports is the finding.
         }
@@ -129,7 +126,8 @@ record Survey(
     }
 
     private boolean reaches(int node, int other) {
-        return reports.get(node) instanceof NodeReport report && report.reaches().contains(other);
+        return reports.get(node) instanceof NodeReport report
+                && report.reaches().contains(other);
     }
 
     NodeInfo.Duty duty(int id) {

@@ -49,7 +49,8 @@ final class Echoes {
     void receive(int from, Echo echo) {
         if (!echo.answer()) {
             sender.accept(from, new Echo(echo.id(), true));
-        } else if (rounds.get(echo.id()) instanceof Round round && round.silent().remove(from)) {
+        } else if (rounds.get(echo.id()) instanceof Round round
+                && round.silent().remove(from)) {
             round.over().countDown();
         }
     }

@@ -77,7 +77,10 @@ final class Scene {
     Scene restart(int id) {
         reports.put(
                 id,
-                report(id, ServingState.STARTING, new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of(), Set.of())));
+                report(
+                        id,
+                        ServingState.STARTING,
+                        new QuorumStatus(false, "waiting for others", -1, 0, -1, Map.of(), Set.of())));
         return this;
     }
 

@@ -78,7 +78,9 @@ class PeerLinksTest {
         Peer one = new Peer(1, 10, 5);
         Peer two = new Peer(2, 20, 5);
         two.sendUntil(1, one, "2/20 " + PULL);
-        assertThat(IntStream.range(0, 20).mapToObj(_ -> one.links.reachedAmong(Set.of(2))).anyMatch(Set.of(2)::equals))
+        assertThat(IntStream.range(0, 20)
+                        .mapToObj(_ -> one.links.reachedAmong(Set.of(2)))
+                        .anyMatch(Set.of(2)::equals))
                 .isTrue();
 
         var thaw = new CompletableFuture<Void>();

@@ -118,12 +118,14 @@ class RatisQuorumTest {
             Switchboard network = voters.throughSwitchboard();
             int leader = voters.found();
             int follower = voters.allBut(leader)[0];
-            BooleanSupplier isHeard = () -> voters.status(voters.leader()).hears().contains(follower);
+            BooleanSupplier isHeard =
+                    () -> voters.status(voters.leader()).hears().contains(follower);
             voters.await("it to be heard", isHeard);
 
             network.isolate(follower);
             voters.await("it to be missed", () -> !isHeard.getAsBoolean());
-            voters.await("it to hear none", () -> voters.status(follower).hears().isEmpty());
+            voters.await(
+                    "it to hear none", () -> voters.status(follower).hears().isEmpty());
             network.heal();
             voters.await("it to be heard again", isHeard);
 

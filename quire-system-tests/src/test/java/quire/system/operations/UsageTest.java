@@ -11,6 +11,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import quire.system.Await;
 import quire.system.Directories;
 import quire.system.NodeProcess;
+import quire.system.Processes.Result;
 import quire.system.TestCluster;
 
 /** What a tenant is billed for can't be worked out again. */
@@ -92,6 +93,23 @@ class UsageTest {
                 .readTree(node.get("/api/usage?tenant=shop").body())
                 .at("/sinceMillis")
                 .asLong();
+    }
+
+    @Test
+    void aNewNodeAtALostOnesAddressDoesNotAnswerForIt() {
+        NodeProcess lost = cluster.addNode();
+        lost.awaitReady();
+        lost.kill();
+        NodeProcess successor = cluster.addNode();
+        successor.kill();
+        successor.moveTo(lost.port());
+        successor.start();
+        successor.awaitReady();
+
+        Result usage = cluster.quire("tenant", "usage", "shop");
+
+        assertThat(usage.err()).contains("Node 4 doesn't answer");
+        assertThat(usage.exitCode()).isEqualTo(1);
     }
 
     private void write(int bytes) {

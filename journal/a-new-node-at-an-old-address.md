@@ -1,0 +1,15 @@
+# A new node at an old address
+
+Found by a tester of the operator's tools. A lost node's replacement had a new id and the same address. While both were listed,
+`quire tenant usage` counted its stored bytes twice, said nothing of the missing share, and exited 0.
+
+**Cause.** The command asked each listed address, and never checked who answered. Neither did the previews of a loss, the order to accept
+one, or the local cluster's wait for a node. No test gave an address to another id.
+
+**Fix.** A request that is meant for one node names it in a header. Any other refuses before it acts, and the caller takes that as no
+answer. Checking an id in each reply would have left out the orders, and every reply that has none. A node of another cluster with the same id
+isn't told apart.
+
+**Test.** `UsageTest.aNewNodeAtALostOnesAddressDoesNotAnswerForIt`.
+
+It costs nothing.
