@@ -108,3 +108,66 @@ It found two bugs, both since fixed as far as a broker can.
 | P82 | held in part | 6c612fca: the README's first commands and the four clients' snippets ran as written. `bin/quire demo` verified every message at 7be32d7a. Not `bin/test`, or the runbook |
 | P84 | held | 7a3b73f0: among nodes patched to be newer, a node served through unknown fields and messages, and stopped at an unknown change. No unknown journal entry |
 | P83, P85 | held | Exit codes 2 and 3, `status` without a controller, and `journal verify` on a changed byte. Not the alerts |
+
+## A fourth check
+A tester who wrote none of the broker repeated the recorded runs at 09773822, on six cores. Each ran once, and no timed run shared its cores.
+**Seen broken were P25** (and with it P4 and P15), **P17** and **P31**. No acknowledged message was lost, duplicated or reordered.
+
+| run | seed | faults | acknowledged | result |
+|---|--:|--:|--:|---|
+| The outside recorder, with Java and librdkafka: `sec1`, with TLS and bad links | 401 | 15 | 931,234 | **P31 broke** for default clients: 14 to 15 s in an isolation, and librdkafka 11.7 s on lossy links |
+| The same: `storm2`, overlapping faults on six nodes, untimed | 302 | 65 | 1,045,953 | all held |
+| The same: `all1`, 23 kinds, one at a time | 201 | 23 | 1,536,766 | **P31 broke** for default clients: 13 to 48 s in an isolation and a long pause |
+| The same: ten kinds with TLS | 91400 | 10 | 554,934 | all held |
+| The same: overlapping faults on six nodes, untimed | 91601 | 21 | 454,740 | all held |
+| The same: a node loses 35% of its peers' packets | 91349 | 4 | 434,232 | all held; 8.0 s at worst |
+| The same: 10%, with TLS | 91461 | 4 | 362,324 | **P31 broke** once: default librdkafka waited 12.3 s |
+| `bin/faults --thorough --librdkafka`: power cuts, read errors, full, slow and failing disks, a decommission, partial cuts, `REFUSAL_HEARD_LATE` | 91102 | 14 | 682,559 | all held; 5.1 s at worst with a quorum |
+| The same: an undiallable newcomer, read errors, a return cut off, a cut in mid-move, flipped bytes | 91502 | 5 | 239,201 | all held |
+| The tester's own recorder and checker, untimed: unanswered retries beside producer churn, settings, deleted groups, recreated topics | 91001 | 11 | 27,679 | all held |
+| The same, also with recreated tenants, a quota, erasure, wrong clocks and drains | 91203 | 26 | 55,563 | all held |
+| **together** | | **198** | **6,325,185** | |
+| A topic is recreated while its leader is paused or cut off | | 12 | | **P25 broke** in 10; in none of 4 controls |
+| 28 questions to a leader and coordinator that was paused or cut off, and replaced | | 4 | | **P17 broke**: a fetch gave the old start each time. No other answer was wrong |
+
+"Held" covers only what the last column says. The tester's own checker was not tried on doctored histories.
+
+| promise | verdict | evidence |
+|---|---|---|
+| P1 | held | Over 34,000 writes tried at a node that reached no peer; a power cut in mid-flush with one disk lost |
+| P2, P3, P5, P6 | held | Every acknowledgement is accounted for; over 23 million messages read. Old, empty and damaged disks, one at a time |
+| P4 | **broken** for a reused name | See P25. Otherwise all acknowledgements and reads agreed |
+| P7 to P9 | held | No duplicate, disorder, fatal error or stuck producer. 4,822 sends were left unanswered and retried, beside 322,000 rows of churn on 256 MB heaps. Not with deleted originals of forgotten producers |
+| P10 | not checked | The churn was the same tenant's |
+| P11, P12 | held | No refused write was read, and every refusal was retriable |
+| P13 | held | Retention went to 6 s and back 37 times during faults; one node's clock 30 days ahead, another's behind |
+| P14 | held | A deleted topic that had moved was in no node's files at the end, under four minutes later. Not timed more closely; not expired messages |
+| P15 | **broken** | By P17 and P25. Otherwise raw probes of every node held throughout |
+| P16, P18 to P23 | held | Over 130,000 latest offsets and 190,000 look-ups by time; epochs; tailing consumers reached every end |
+| P17 | **broken** | A known issue: a replaced leader's fetch answers ignore its successor's DeleteRecords, also on waking from a pause. ListOffsets held |
+| P24 | held | Settings, partition counts and 2,843 listings of topics, at every node. Not sizes |
+| P25 | **broken** | A woken or cut-off leader served the deleted topic's messages after its successor had taken a write, to raw fetches and to a new librdkafka consumer. Writes and offsets held |
+| P26 | held | Five nodes raced to create 432 names, and none succeeded twice. No huge requests |
+| P27 | held | Each change of a setting was pipelined with its reading. One unanswered change landed after a later confirmed one, as the limit allows |
+| P28 | held | `RETURN_CUT_OFF` |
+| P29, P30 | not checked | |
+| P31 | **broken** | For default clients without a front door: a silent node (known), and lossy links. With the published timeouts, 7.4 s at worst. No front door was run |
+| P32 | held | 16.4 s at worst |
+| P33 to P36 | held | Whole after every fault; no node exited unasked; SIGTERM was in time |
+| P37, P39, P40 | not checked | |
+| P38 | held in part | Java and librdkafka. Not kafkajs |
+| P41 | held in part | Decommissioning, maintenance and a newcomer. No controller was replaced, and no node was gone for good |
+| P42 to P49 | held | Over 8,000 moves, up to 64 pieces; three faults hit an unfinished move. P42 but for the breaks above |
+| P50 | held in part | The policy moved partitions out and home |
+| P51, P56 | not checked | |
+| P52 | held | Over 160,000 commits; also versions 2 to 6, and deleted groups and offsets, read at every node |
+| P53 | held in part | Offsets outlived the wrong clocks |
+| P54 | held | Over 4,600 listings by Java, and 56 by a raw client that joins the nodes' answers |
+| P55 | held | Both protocols; no second owner in `MINORITY_SPLIT` |
+| P57 | held | About 200 recreations of topics and a tenant during faults; no old offset was read back |
+| P58 | held in part | One node's disk filled |
+| P59, P60 | held in part | 675 writes up to about 90% of `stored-bytes`, through moves and faults; refused once it was lowered. No other quota |
+| P61, P62, P64 | not checked | |
+| P63 | held in part | No producer id came twice; metadata was never lost |
+| P65 to P74 | not checked | Three runs had TLS and logins, but no attacker |
+| P75 to P85 | not checked | |
