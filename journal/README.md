@@ -246,3 +246,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-reused-name-called-unknown](a-reused-name-called-unknown.md): a woken leader denied a topic that existed
 - [a-revoked-login-at-a-woken-node](a-revoked-login-at-a-woken-node.md): a request's sync brought the revocation, and nothing looked
 - [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good
+- [a-waiting-fetch-across-a-recreation](a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's

@@ -121,6 +121,12 @@ final class Draft {
             return;
         }
         Portion portion = portionOf(cursor);
+        if (portion.source != null
+                && portion.source.topic().number() != here.topic().number()) {
+            // The name has passed to another topic since this reply was begun.
+            fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
+            return;
+        }
         portion.source = here;
         portion.startOffset = start;
         portion.nextOffset = next;
@@ -171,6 +177,9 @@ final class Draft {
             fail(
                     portion,
                     session.directory.isStillHere(here) ? Errors.OFFSET_OUT_OF_RANGE : Errors.NOT_LEADER_OR_FOLLOWER);
+        } else if (portion.readOffset > here.nextOffset()) {
+            // What it has gathered is no longer there.
+            fail(portion, Errors.NOT_LEADER_OR_FOLLOWER);
         } else {
             session.enqueue(portion.cursor);
         }
