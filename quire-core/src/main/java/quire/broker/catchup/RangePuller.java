@@ -1,6 +1,9 @@
 package quire.broker.catchup;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -23,7 +26,7 @@ public final class RangePuller {
 
     private static final int MOST_OVERDUE = 64;
 
-    private record Overdue(WantBatches request, int sourceChoice) {}
+    private record Overdue(WantBatches request, int source) {}
 
     private final LocalJournal journal;
     private final NodeMessenger messenger;
@@ -34,10 +37,13 @@ public final class RangePuller {
     /** Requests since the last useful answer. A source may be slow rather than gone, so their answers still count. */
     private final ArrayDeque<Overdue> overdue = new ArrayDeque<>();
 
+    /** The nodes that were no help, the latest last. By name, since the order of sources changes with the leader. */
+    private final List<Integer> passedOver = new ArrayList<>();
+
     private @Nullable WantBatches asked;
     private long position;
     private int waitedTicks;
-    private int sourceChoice;
+    private int source;
 
     public RangePuller(
             LocalJournal journal, NodeMessenger messenger, BooleanSupplier isDiskBacklogged, Telemetry telemetry) {
@@ -79,12 +85,12 @@ public final class RangePuller {
         if (!mayPull()) {
             return;
         }
-        List<Integer> sources = journal.replicaSet().copySources();
+        source = Collections.min(journal.replicaSet().copySources(), Comparator.comparingInt(passedOver::indexOf));
         List<OffsetRange> ranges = wanted.stream().limit(RANGES_PER_REQUEST).toList();
         asked = new WantBatches(
                 journal.id(), journal.row().lossEpoch(), messenger.nextRequestId(), grant.getAsInt(), position, ranges);
         waitedTicks = 0;
-        messenger.send(sources.get(sourceChoice % sources.size()), asked);
+        messenger.send(source, asked);
     }
 
     /** Returns the bytes stored, or -1 if the answer wasn't awaited or was no help. */
@@ -105,7 +111,7 @@ public final class RangePuller {
         waitedTicks = 0;
         if (answer.remaining().equals(request.ranges())) {
             wanted.addAll(answer.remaining());
-            sourceChoice++;
+            passOver();
             return -1;
         }
         overdue.clear();
@@ -122,19 +128,25 @@ public final class RangePuller {
             if (late.request().isAnsweredBy(answer)
                     && !answer.remaining().equals(late.request().ranges())) {
                 asked = late.request();
-                sourceChoice = late.sourceChoice();
+                source = late.source();
+                passedOver.remove((Integer) source);
             }
         }
     }
 
+    private void passOver() {
+        passedOver.remove((Integer) source);
+        passedOver.add(source);
+    }
+
     public void tick() {
         if (asked != null && ++waitedTicks > PATIENCE_TICKS) {
-            overdue.add(new Overdue(asked, sourceChoice));
+            overdue.add(new Overdue(asked, source));
             if (overdue.size() > MOST_OVERDUE) {
                 overdue.remove();
             }
             asked = null;
-            sourceChoice++;
+            passOver();
         }
     }
 }
