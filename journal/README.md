@@ -225,6 +225,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [delivered-but-never-stored](delivered-but-never-stored.md): a forgotten producer's second batch overtook its first, and librdkafka reported both
 - [early-is-not-out-of-order](early-is-not-out-of-order.md): an answer that made librdkafka duplicate or stop
 - [a-live-producer-forgotten](a-live-producer-forgotten.md): churn, neighbours or a move turned a retry into a duplicate
+- [forgotten-producers-are-archived](forgotten-producers-are-archived.md): a retry was still stored twice if its producer's messages were deleted, or too many to search
 - [asking-the-same-source-twice](asking-the-same-source-twice.md): a change of leader sent a catch-up back to the node that hadn't answered
 - [a-stored-batch-refused-for-good](a-stored-batch-refused-for-good.md): a retry whose original was deleted or far back
 - [what-an-old-catalog-undid](what-an-old-catalog-undid.md): accepting lost metadata erased whole topics, shortened retention and revived passwords

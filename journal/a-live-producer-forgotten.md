@@ -1,5 +1,7 @@
 # Bug: a live producer was forgotten, and its retry was stored twice
 
+Searching the messages has since given way to [an archive of rows](forgotten-producers-are-archived.md), which closes most of what is left below.
+
 **How it showed.** A producer's answer was late while its tenant started 55 producers a second, or eight neighbours filled the journal's
 table, or its partition moved.
 
@@ -57,11 +59,4 @@ took no writes for over 10 s, or for good. `aBatchThatWasNeverStoredGoesIn…` s
 | Compare timestamps | Clients choose them, and some stamp a retry afresh. |
 | Keep evicted rows on the disk | It would work, at the price of a second replicated store that catch-up, repair and moves all know. It wasn't built. |
 
-The proof is about memory, so only the last of these can close it. The smallest form that we see needs no second store, and has not been tried:
-
-1. The entry that evicts producers carries their rows, as batches of a hidden partition of the same journal that keeps them for a day. Catch-up, repair and scrubbing know partitions already.
-2. A stretch notes the range of that partition's offsets which holds its rows. Joined stretches join their ranges, so memory stays bounded.
-3. A search for a producer reads that range instead of the messages, and gets the whole row. That also ends the timeout, since the row has its own run.
-4. A moved partition's stretches go on naming the old journal, which is read like an earlier piece, and can't be retired for that day.
-
-It costs about 150 bytes on disk for each eviction, which its tenant must be charged for. Eviction would need room on a full disk, and a retry over a day late would still be a duplicate.
+The proof is about memory, so only the last of these can close it. [That was built later](forgotten-producers-are-archived.md), without a second store.

@@ -1,5 +1,7 @@
 # Bug: a very late retry was stored twice
 
+The search by timestamp has since given way to [an archive of rows](forgotten-producers-are-archived.md), which closes what is left below.
+
 **How it showed.** A retry came over a day after its original, or over 15 minutes after it on a busy partition whose producer had been evicted.
 
 **Cause.** The partition had dropped the [stretch](a-live-producer-forgotten.md) that told where to look. Producers come back after a long silence all the time, and

@@ -10,7 +10,7 @@ one at a frozen leader lost that one in the same way.
 - A producer's row keeps each batch's checksum and timestamp, and only a copy is confirmed (`Batches.isCopyOf`). So it is with an original that is found in the log.
   kafkajs stamps a retry afresh, so a checksum that differs is worked out again at the original's time. Java and librdkafka send the same bytes.
 - Another client's different batch is refused like a gap. kafkajs's is appended, and it is never told DUPLICATE_SEQUENCE_NUMBER, which compares nothing.
-- A forgotten kafkajs producer is held to its last batch [if that is quick to find](a-very-late-retry.md). If not, it can still overtake itself, as its overlapping
+- A forgotten kafkajs producer is held to its last batch [while its row is archived](forgotten-producers-are-archived.md). If not, it can still overtake itself, as its overlapping
   sends do after any error, but the overtaken batch is stored when it comes.
 - kafkajs goes back to a later batch while an earlier one waits at a frozen leader. Such a gap is called out of order only after two minutes, so that its `send`s don't fail.
 

@@ -49,7 +49,7 @@ public record BrokerStatus(
     /**
      * @param waitingFor why the journal takes no writes, and for whom; empty if it takes them
      * @param lagEntries on a leader, how far its slowest follower is behind
-     * @param partitions those that have ever been written to
+     * @param partitions those that have ever been written to, and their archives of forgotten producers
      * @param bytesPerSecond on a leader, the batches that it has committed in the last few seconds
      * @param retainedBytes the size of the batches that its partitions retain
      */

@@ -96,6 +96,17 @@ public final class Batches {
         return (int) crc.getValue() == checksum;
     }
 
+    /** For a partition that no client reads, so the body needn't be records. It has no producer, and is yet to be stamped. */
+    public static byte[] around(byte[] body, int offsets, long timestamp) {
+        return ByteBuffer.allocate(HEADER_BYTES + body.length)
+                .putInt(8, HEADER_BYTES + body.length - 12)
+                .putInt(23, offsets - 1)
+                .putLong(35, timestamp)
+                .putLong(43, -1)
+                .put(HEADER_BYTES, body)
+                .array();
+    }
+
     public static void stamp(byte[] batch, long baseOffset, int leaderEpoch) {
         LONG.set(batch, 0, baseOffset);
         INT.set(batch, 12, leaderEpoch);

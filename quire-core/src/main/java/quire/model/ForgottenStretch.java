@@ -1,118 +1,100 @@
 package quire.model;
 
-import java.util.List;
-
 /**
- * A stretch of a partition that holds the latest batches of some producers which its journal has forgotten.
+ * A stretch of an archive, which holds the rows of some producers that a partition has forgotten. Each row has an offset.
  *
- * @param timeMillis the journal time of the last of them
- * @param resumed those of them that hadn't written every sequence from zero without being forgotten
- * @param maxTimestamp the greatest that they have put on a message
- * @param isOld whether they have been silent for longer than clients retry by default. It may then be very long.
- * @param soleProducer its latest batch, for as long as it has the stretch to itself. It then needs no search, and no retained messages.
+ * @param written a replica that has applied less than this can't tell what the stretch holds
+ * @param bytesBefore all that the archive had ever held before it
  */
 public record ForgottenStretch(
-        long startOffset,
-        long endOffset,
-        long lowestProducer,
-        long highestProducer,
-        long timeMillis,
-        Resumed resumed,
-        long maxTimestamp,
-        boolean isOld,
-        List<Handoff.Producer> soleProducer) {
+        Archive archive, Floor written, long startOffset, long endOffset, long bytesBefore, Producers producers) {
 
-    /** @param shortestRun each of these producers had written at least so many records without a gap */
-    public record Resumed(long lowestProducer, long highestProducer, int shortestRun) {
-        public static final Resumed NONE = new Resumed(Long.MAX_VALUE, -1, Integer.MAX_VALUE);
-
-        Resumed joinedTo(Resumed other) {
-            return new Resumed(
-                    Math.min(lowestProducer, other.lowestProducer),
-                    Math.max(highestProducer, other.highestProducer),
-                    Math.min(shortestRun, other.shortestRun));
+    /**
+     * A hidden partition beside one piece, in the same journal. It may outlast the piece.
+     *
+     * @param piece its number, since pieces' ids come round
+     */
+    public record Archive(int journal, long pieceId, int piece) {
+        public long id() {
+            return PieceIds.archiveOf(pieceId);
         }
 
         void write(ByteWriter out) {
-            out.int64(lowestProducer).int64(highestProducer).int32(shortestRun);
+            out.int32(journal).int64(pieceId).int32(piece);
         }
 
-        static Resumed read(ByteReader in) {
-            return new Resumed(in.int64(), in.int64(), in.int32());
+        static Archive read(ByteReader in) {
+            return new Archive(in.int32(), in.int64(), in.int32());
         }
     }
 
-    /** How many of a producer's last records certainly have no gap between them. */
-    public int provenRun(long producerId, int nextSequence) {
-        boolean mayHaveResumed = producerId >= resumed.lowestProducer && producerId <= resumed.highestProducer;
-        return mayHaveResumed ? Math.min(resumed.shortestRun, nextSequence) : nextSequence;
+    /**
+     * @param maxTimestamp the greatest that they have put on a message
+     * @param messagesEnd the partition's offset after their last batch
+     * @param timeMillis the journal time of that batch
+     */
+    public record Producers(long lowestId, long highestId, long maxTimestamp, long messagesEnd, long timeMillis) {
+        public Producers and(Producers other) {
+            return new Producers(
+                    Math.min(lowestId, other.lowestId),
+                    Math.max(highestId, other.highestId),
+                    Math.max(maxTimestamp, other.maxTimestamp),
+                    Math.max(messagesEnd, other.messagesEnd),
+                    Math.max(timeMillis, other.timeMillis));
+        }
+
+        Producers withClockAhead(long millis) {
+            return new Producers(lowestId, highestId, maxTimestamp, messagesEnd, timeMillis + millis);
+        }
+
+        void write(ByteWriter out) {
+            out.int64(lowestId)
+                    .int64(highestId)
+                    .int64(maxTimestamp)
+                    .int64(messagesEnd)
+                    .int64(timeMillis);
+        }
+
+        static Producers read(ByteReader in) {
+            return new Producers(in.int64(), in.int64(), in.int64(), in.int64(), in.int64());
+        }
+    }
+
+    public long rows() {
+        return endOffset - startOffset;
     }
 
     public boolean mayHold(long producerId) {
-        return producerId >= lowestProducer && producerId <= highestProducer;
+        return producerId >= producers.lowestId && producerId <= producers.highestId;
     }
 
-    public ForgottenStretch joinedTo(ForgottenStretch other) {
+    /** @param next of the same archive */
+    public ForgottenStretch joinedTo(ForgottenStretch next) {
         return new ForgottenStretch(
-                Math.min(startOffset, other.startOffset),
-                Math.max(endOffset, other.endOffset),
-                Math.min(lowestProducer, other.lowestProducer),
-                Math.max(highestProducer, other.highestProducer),
-                Math.max(timeMillis, other.timeMillis),
-                resumed.joinedTo(other.resumed),
-                Math.max(maxTimestamp, other.maxTimestamp),
-                isOld && other.isOld,
-                List.of());
-    }
-
-    public ForgottenStretch asOld() {
-        return new ForgottenStretch(
-                startOffset,
-                endOffset,
-                lowestProducer,
-                highestProducer,
-                timeMillis,
-                resumed,
-                maxTimestamp,
-                true,
-                List.of());
+                archive, next.written, startOffset, next.endOffset, bytesBefore, producers.and(next.producers));
     }
 
     public ForgottenStretch withClockAhead(long millis) {
         return new ForgottenStretch(
-                startOffset,
-                endOffset,
-                lowestProducer,
-                highestProducer,
-                timeMillis + millis,
-                resumed,
-                maxTimestamp,
-                isOld,
-                soleProducer);
+                archive, written, startOffset, endOffset, bytesBefore, producers.withClockAhead(millis));
     }
 
     public void write(ByteWriter out) {
-        out.int64(startOffset)
+        out.struct(archive, Archive::write)
+                .struct(written, Floor::write)
+                .int64(startOffset)
                 .int64(endOffset)
-                .int64(lowestProducer)
-                .int64(highestProducer)
-                .int64(timeMillis)
-                .struct(resumed, Resumed::write)
-                .int64(maxTimestamp)
-                .bool(isOld)
-                .structs(soleProducer, Handoff.Producer::write);
+                .int64(bytesBefore)
+                .struct(producers, Producers::write);
     }
 
     public static ForgottenStretch read(ByteReader in) {
         return new ForgottenStretch(
+                in.struct(Archive::read),
+                in.struct(Floor::read),
                 in.int64(),
                 in.int64(),
                 in.int64(),
-                in.int64(),
-                in.int64(),
-                in.struct(Resumed::read),
-                in.int64(),
-                in.bool(),
-                in.structs(Handoff.Producer::read));
+                in.struct(Producers::read));
     }
 }

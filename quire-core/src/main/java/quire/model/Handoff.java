@@ -8,7 +8,7 @@ import java.util.List;
  * @param route the successor's
  * @param history ends with the sealed piece. One journal's times mean nothing in another, so these count from now.
  * @param highestForgottenProducer producers up to this id may have written to the partition without being listed
- * @param forgotten where those of them last wrote that may yet retry. Their times count from now, too.
+ * @param forgotten where their rows are archived. Their times count from now, too.
  */
 public record Handoff(
         Route route,
@@ -22,7 +22,7 @@ public record Handoff(
      * @param run how many records it has written without a gap
      */
     public record Producer(long id, int epoch, List<Long> batches, int run, long silentMillis, long maxTimestamp) {
-        void write(ByteWriter out) {
+        public void write(ByteWriter out) {
             out.int64(id)
                     .int32(epoch)
                     .list(batches, (item, o) -> o.int64(item))
@@ -31,7 +31,7 @@ public record Handoff(
                     .int64(maxTimestamp);
         }
 
-        static Producer read(ByteReader in) {
+        public static Producer read(ByteReader in) {
             return new Producer(in.int64(), in.int32(), in.list(ByteReader::int64), in.int32(), in.int64(), in.int64());
         }
     }

@@ -81,7 +81,11 @@ public sealed interface Payload {
 
     record DeletePartitions(List<Long> partitionIds) implements Payload {}
 
-    record ExpireProducers(List<ProducerCutoff> cutoffs) implements Payload {}
+    /** @param archived where the entries just before this one have put their rows */
+    record ExpireProducers(List<ProducerCutoff> cutoffs, List<ForgottenStretch> archived) implements Payload {}
+
+    /** Gives a forgotten producer its row back, just before its next batch. */
+    record RestoreProducer(long pieceId, Handoff.Producer producer) implements Payload {}
 
     /**
      * Forgets the producers whose last batch in the partition lies before this journal position.
@@ -145,7 +149,9 @@ public sealed interface Payload {
                     case Batch batch -> batch.bytes().length;
                     case Trims trims -> 48 * trims.trims().size();
                     case DeletePartitions deleted -> 8 * deleted.partitionIds().size();
-                    case ExpireProducers expired -> 24 * expired.cutoffs().size();
+                    case ExpireProducers expired ->
+                        24 * expired.cutoffs().size() + 112 * expired.archived().size();
+                    case RestoreProducer _ -> 160;
                     case EpochStart _, MetadataSeen _ -> 0;
                     case OpenPartitions opened -> 8 * opened.partitionIds().size();
                     case SealPieces sealed -> 8 * sealed.pieceIds().size();
@@ -179,8 +185,9 @@ public sealed interface Payload {
             .add(
                     4,
                     ExpireProducers.class,
-                    (m, out) -> out.structs(m.cutoffs(), ProducerCutoff::write),
-                    in -> new ExpireProducers(in.structs(ProducerCutoff::read)))
+                    (m, out) -> out.structs(m.cutoffs(), ProducerCutoff::write)
+                            .structs(m.archived(), ForgottenStretch::write),
+                    in -> new ExpireProducers(in.structs(ProducerCutoff::read), in.structs(ForgottenStretch::read)))
             .add(
                     5,
                     OpenPartitions.class,
@@ -215,7 +222,12 @@ public sealed interface Payload {
                     16,
                     MetadataSeen.class,
                     (m, out) -> out.struct(m.bookmark(), Bookmark::write),
-                    in -> new MetadataSeen(in.struct(Bookmark::read)));
+                    in -> new MetadataSeen(in.struct(Bookmark::read)))
+            .add(
+                    17,
+                    RestoreProducer.class,
+                    (m, out) -> out.int64(m.pieceId()).struct(m.producer(), Handoff.Producer::write),
+                    in -> new RestoreProducer(in.int64(), in.struct(Handoff.Producer::read)));
 
     static void write(Payload value, ByteWriter out) {
         out.oneOf(KINDS, value);

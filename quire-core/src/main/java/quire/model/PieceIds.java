@@ -5,8 +5,8 @@ package quire.model;
  * deleting or erasing a topic needs no table of the pieces that it once had.
  *
  * <pre>
- *   44 bits                7 bits   13 bits
- * [ the topic's number   | slot   | index ]
+ *   1 bit     43 bits                7 bits   13 bits
+ * [ archive | the topic's number   | slot   | index ]
  * </pre>
  *
  * <p>The first piece has slot 0, so its id is the partition's. Later pieces take the other slots in turn. A slot comes round only when its last piece has been dropped ({@link Piece#canMoveOn}), and
@@ -29,6 +29,20 @@ public final class PieceIds {
     /** The ids that have one of a topic's numbers run from here up to the next number's. */
     public static long lowestOf(long topicNumber) {
         return topicNumber << NUMBER_SHIFT;
+    }
+
+    /** The hidden partition with the rows of the producers that a piece has forgotten. No route or client names it. */
+    public static long archiveOf(long pieceId) {
+        return pieceId | Long.MIN_VALUE;
+    }
+
+    public static boolean isArchive(long id) {
+        return id < 0;
+    }
+
+    /** An archive's piece, or a piece itself. */
+    public static long ownerOf(long id) {
+        return id & Long.MAX_VALUE;
     }
 
     public static long partitionOf(long pieceId) {

@@ -79,9 +79,9 @@ public final class Topic {
         return dot < 0 ? DEFAULT_TENANT : name.substring(0, dot);
     }
 
-    /** One of the numbers of the topic to which a partition, or a piece of one, belongs. */
+    /** One of the numbers of the topic to which a partition, or a piece or archive of one, belongs. */
     public static long numberOf(long partitionId) {
-        return partitionId >>> PieceIds.NUMBER_SHIFT;
+        return PieceIds.ownerOf(partitionId) >>> PieceIds.NUMBER_SHIFT;
     }
 
     private static int firstIndexOf(long addition) {

@@ -4,64 +4,78 @@ import java.util.ArrayList;
 import java.util.List;
 import quire.model.ForgottenStretch;
 
-/** Keeps a partition's list of {@link ForgottenStretch}es short, without losing track of a producer whose messages are retained. */
+/** Keeps a partition's list of {@link ForgottenStretch}es short. It is in the order in which they were written. */
 final class ForgottenStretches {
-    static final int MAX_KEPT = 8;
+    static final int MAX_PER_ARCHIVE = 8;
 
-    /** A stretch of so many offsets is quick to search, so it is worth searching for a retry that no default allows. */
-    static final int SHORT_OFFSETS = 4096;
+    /** So many rows take one read, so nothing is gained by telling them apart. */
+    private static final int FEW_ROWS = 256;
+
+    /** So many are quick to search, so they are worth searching for a retry that no default allows. */
+    private static final int SHORT_ROWS = 4096;
 
     private ForgottenStretches() {}
 
-    /** A partition forgets its producers in the order in which they last wrote, so the list is in the order of offsets. Only the first can be old. */
-    static List<ForgottenStretch> with(
-            List<ForgottenStretch> before, long producerId, ProducerHistory forgotten, long nowMillis) {
+    static List<ForgottenStretch> with(List<ForgottenStretch> before, ForgottenStretch added) {
         List<ForgottenStretch> stretches = new ArrayList<>(before);
-        stretches.add(new ForgottenStretch(
-                forgotten.latestOffset(),
-                forgotten.endOffset(),
-                producerId,
-                producerId,
-                forgotten.timeMillis(),
-                forgotten.run() >= forgotten.nextSequence()
-                        ? ForgottenStretch.Resumed.NONE
-                        : new ForgottenStretch.Resumed(producerId, producerId, forgotten.run()),
-                forgotten.maxTimestamp(),
-                false,
-                List.of(forgotten.withLatestOnly().toHandOff(producerId, forgotten.timeMillis()))));
-        List<ForgottenStretch> old = new ArrayList<>();
-        while (!stretches.isEmpty() && isOld(stretches.getFirst(), nowMillis)) {
-            old.add(stretches.removeFirst());
+        stretches.add(added);
+        int last = stretches.size() - 1;
+        int first = last;
+        while (first > 0 && stretches.get(first - 1).archive().equals(added.archive())) {
+            first--;
         }
-        if (stretches.size() > MAX_KEPT) {
-            int closest = closestPair(stretches);
-            if (lengthOfPair(stretches, closest) > SHORT_OFFSETS
-                    && nowMillis - stretches.getFirst().timeMillis() > ProducerEviction.RETRY_MILLIS) {
-                old.add(stretches.removeFirst());
-            } else {
-                ForgottenStretch next = stretches.remove(closest + 1);
-                stretches.set(closest, stretches.get(closest).joinedTo(next));
-            }
+        if (first < last && rowsOfPair(stretches, last - 1) <= FEW_ROWS) {
+            join(stretches, last - 1);
+        } else if (last - first >= MAX_PER_ARCHIVE) {
+            join(stretches, cheapestPair(stretches, first));
         }
-        old.stream().reduce(ForgottenStretch::joinedTo).ifPresent(joined -> stretches.addFirst(joined.asOld()));
         return List.copyOf(stretches);
     }
 
-    static boolean isOld(ForgottenStretch stretch, long nowMillis) {
-        return stretch.isOld() || nowMillis - stretch.timeMillis() >= ProducerEviction.LIFETIME_MILLIS;
-    }
-
-    private static int closestPair(List<ForgottenStretch> stretches) {
-        int closest = 0;
-        for (int i = 1; i < stretches.size() - 1; i++) {
-            if (lengthOfPair(stretches, i) < lengthOfPair(stretches, closest)) {
-                closest = i;
+    /** The shortest for its age. Most searches need only the latest stretches, and the oldest must stop growing to expire. */
+    private static int cheapestPair(List<ForgottenStretch> stretches, int first) {
+        int cheapest = first;
+        for (int i = first + 1; i < stretches.size() - 2; i++) {
+            if (costOfPair(stretches, i) < costOfPair(stretches, cheapest)) {
+                cheapest = i;
             }
         }
-        return closest;
+        return cheapest;
     }
 
-    private static long lengthOfPair(List<ForgottenStretch> stretches, int first) {
+    private static double costOfPair(List<ForgottenStretch> stretches, int first) {
+        long rowsSince =
+                stretches.getLast().endOffset() - stretches.get(first + 1).endOffset();
+        return (double) rowsOfPair(stretches, first) / rowsSince;
+    }
+
+    private static long rowsOfPair(List<ForgottenStretch> stretches, int first) {
         return stretches.get(first + 1).endOffset() - stretches.get(first).startOffset();
+    }
+
+    private static void join(List<ForgottenStretch> stretches, int first) {
+        ForgottenStretch next = stretches.remove(first + 1);
+        stretches.set(first, stretches.get(first).joinedTo(next));
+    }
+
+    /** A stretch is needed for a day after its producers last wrote, and for as long as any of their messages is retained. */
+    static long expiryMillis(ForgottenStretch stretch, long firstRetainedOffset) {
+        return stretch.producers().messagesEnd() > firstRetainedOffset
+                ? Long.MAX_VALUE
+                : stretch.producers().timeMillis() + ProducerEviction.LIFETIME_MILLIS;
+    }
+
+    /** How many of the first are so old that only a very late retry is worth a search. Producers come back after a long silence all the time. */
+    static int countOld(List<ForgottenStretch> stretches, long nowMillis) {
+        int count = stretches.size();
+        while (count > 0 && !isOld(stretches.get(count - 1), nowMillis)) {
+            count--;
+        }
+        return count;
+    }
+
+    private static boolean isOld(ForgottenStretch stretch, long nowMillis) {
+        return nowMillis - stretch.producers().timeMillis()
+                >= (stretch.rows() > SHORT_ROWS ? ProducerEviction.RETRY_MILLIS : ProducerEviction.LIFETIME_MILLIS);
     }
 }

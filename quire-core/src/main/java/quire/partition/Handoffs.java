@@ -13,13 +13,13 @@ import quire.model.SealedPiece;
 
 /** Works out what sealed pieces pass to their successors, and has the successors take on the producers. */
 public final class Handoffs {
-    /** Keeps a handoff smaller than the largest batch. Those that wrote earlier can be found in the log. */
+    /** Keeps a handoff smaller than the largest batch. A sealed piece that has more must first archive the rest. */
     static final int MAX_PRODUCERS = 8192;
 
     private Handoffs() {}
 
     /**
-     * For those routes whose previous piece is sealed in this state. They share one pass over the table of producers.
+     * For those routes whose previous piece is sealed in this state, and has few enough producers. They share one pass over the table of producers.
      *
      * @param nowMillis the time of the state's journal
      */
@@ -38,6 +38,8 @@ public final class Handoffs {
         Map<Long, List<Handoff.Producer>> producers = state.producers()
                 .producersOf(LongOpenHashSet.toSet(sealed.stream().mapToLong(each -> each.piece.id())), nowMillis);
         return sealed.stream()
+                .filter(each ->
+                        producers.getOrDefault(each.piece.id(), List.of()).size() <= MAX_PRODUCERS)
                 .map(each ->
                         handoff(each.route, each.piece, producers.getOrDefault(each.piece.id(), List.of()), nowMillis))
                 .toList();
@@ -49,7 +51,7 @@ public final class Handoffs {
                 handoffs.stream()
                         .map(handoff -> new ProducerCutoff(handoff.route().pieceId(), entry.position()))
                         .toList(),
-                (_, _) -> {});
+                _ -> {});
         for (Handoff handoff : handoffs) {
             int rank = 0;
             for (Handoff.Producer producer : handoff.producers()) {
@@ -66,22 +68,9 @@ public final class Handoffs {
                         sealed.piece().history().stream(), Stream.of(sealed.asSealedPiece(route.from())))
                 .map(row -> row.withClockAhead(-nowMillis))
                 .toList();
-        int leftBehind = Math.max(0, producers.size() - MAX_PRODUCERS);
-        long highestForgotten = producers.stream()
-                .limit(leftBehind)
-                .mapToLong(Handoff.Producer::id)
-                .reduce(sealed.highestForgottenProducer(), Math::max);
-        List<ForgottenStretch> forgotten = sealed.forgottenStretches().stream()
+        List<ForgottenStretch> forgotten = sealed.forgottenStretches(nowMillis).stream()
                 .map(stretch -> stretch.withClockAhead(-nowMillis))
                 .toList();
-        for (Handoff.Producer producer : producers.subList(0, leftBehind)) {
-            forgotten = ForgottenStretches.with(forgotten, producer.id(), ProducerHistory.handedOff(producer, 0, 0), 0);
-        }
-        return new Handoff(
-                route,
-                history,
-                highestForgotten,
-                List.copyOf(producers.subList(leftBehind, producers.size())),
-                forgotten);
+        return new Handoff(route, history, sealed.highestForgottenProducer(), List.copyOf(producers), forgotten);
     }
 }

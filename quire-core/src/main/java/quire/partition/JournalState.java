@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
@@ -16,6 +17,7 @@ import quire.model.Handoff;
 import quire.model.PartitionMap;
 import quire.model.Payload;
 import quire.model.Piece;
+import quire.model.PieceIds;
 import quire.model.Route;
 
 /** The partitions of one journal after its entries before {@link #position}. The engine thread changes it. */
@@ -137,11 +139,19 @@ public final class JournalState {
             case Payload.Trims(var trims) -> trims.forEach(trim -> trim(trim, false, entry.timeMillis()));
             case Payload.TrimSealed(var trims) -> trims.forEach(trim -> trim(trim, true, entry.timeMillis()));
             case Payload.DeletePartitions(var ids) -> {
-                ids.forEach(this::remove);
+                ids.forEach(id -> remove(id, entry.timeMillis()));
                 changedPartitions.addAll(ids);
             }
-            case Payload.ExpireProducers(var cutoffs) ->
-                producers.expire(cutoffs, (key, history) -> noteForgotten(key, history, entry.timeMillis()));
+            case Payload.ExpireProducers(var cutoffs, var archived) -> {
+                producers.expire(cutoffs, key -> change(key.partitionId(), piece -> piece.forgot(key.producerId())));
+                archived.forEach(stretch ->
+                        change(stretch.archive().pieceId(), piece -> piece.archived(stretch, entry.timeMillis())));
+            }
+            case Payload.RestoreProducer(long pieceId, Handoff.Producer producer) ->
+                producers.put(
+                        new ProducerKey(pieceId, producer.id()),
+                        ProducerHistory.handedOff(producer, entry.position(), entry.timeMillis()),
+                        0);
             case Payload.OpenPartitions(var ids) -> {
                 ids.forEach(id -> open(id, entry));
                 changedPartitions.addAll(ids);
@@ -235,22 +245,29 @@ public final class JournalState {
             partition.trim(trim, nowMillis);
             retainedBytes += partition.retainedBytes();
             changedPartitions.add(trim.partitionId());
+            onFreed(trim.partitionId(), nowMillis);
         }
     }
 
-    private void noteForgotten(ProducerKey key, ProducerHistory history, long nowMillis) {
-        Partition partition = partitions.get(key.partitionId());
-        if (partition != null) {
-            partition.forgot(key.producerId(), history, nowMillis);
-            changedPartitions.add(key.partitionId());
+    private void onFreed(long id, long nowMillis) {
+        if (PieceIds.isArchive(id)) {
+            change(PieceIds.ownerOf(id), piece -> piece.dropExpiredStretches(nowMillis));
         }
     }
 
-    private void remove(long id) {
+    private void change(long pieceId, Consumer<Partition> how) {
+        if (partitions.get(pieceId) instanceof Partition piece) {
+            how.accept(piece);
+            changedPartitions.add(pieceId);
+        }
+    }
+
+    private void remove(long id, long nowMillis) {
         Partition partition = partitions.get(id);
         if (partition != null) {
             retainedBytes -= partition.retainedBytes();
             partitions.remove(id);
+            onFreed(id, nowMillis);
         }
     }
 

@@ -1,7 +1,6 @@
 package quire.partition;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ForgottenStretch;
 import quire.model.Handoff;
@@ -195,11 +194,7 @@ public final class Partition {
             }
             startOffset = trim.startOffset();
             startEpoch = Math.max(startEpoch, trim.startEpoch());
-            while (!forgottenStretches.isEmpty()
-                    && ForgottenStretches.isOld(forgottenStretches.getFirst(), nowMillis)
-                    && forgottenStretches.getFirst().endOffset() <= firstRetainedOffset()) {
-                forgottenStretches = List.copyOf(forgottenStretches.subList(1, forgottenStretches.size()));
-            }
+            dropExpiredStretches(nowMillis);
         }
     }
 
@@ -220,28 +215,49 @@ public final class Partition {
         forgottenStretches = stretches;
     }
 
-    /** Null unless the last stretch that may hold the producer is its alone. */
-    @Nullable
-    ProducerHistory lastKnownOf(long producerId) {
-        for (ForgottenStretch stretch : forgottenStretches.reversed()) {
-            if (stretch.mayHold(producerId)) {
-                return stretch.soleProducer().isEmpty()
-                        ? null
-                        : ProducerHistory.handedOff(stretch.soleProducer().getFirst(), 0, 0);
-            }
+    /** Those that haven't expired. A row may supersede any before it, so none goes ahead of an earlier one. */
+    List<ForgottenStretch> forgottenStretches(long nowMillis) {
+        int expired = 0;
+        while (expired < forgottenStretches.size()
+                && ForgottenStretches.expiryMillis(forgottenStretches.get(expired), firstRetainedOffset())
+                        <= nowMillis) {
+            expired++;
         }
-        return null;
+        return expired == 0
+                ? forgottenStretches
+                : List.copyOf(forgottenStretches.subList(expired, forgottenStretches.size()));
     }
 
-    List<ForgottenStretch> stretchesThatMayHold(long producerId) {
-        return forgottenStretches.stream()
-                .filter(stretch -> stretch.mayHold(producerId) && stretch.endOffset() > firstRetainedOffset())
-                .toList();
+    void dropExpiredStretches(long nowMillis) {
+        forgottenStretches = forgottenStretches(nowMillis);
     }
 
-    void forgot(long producerId, ProducerHistory history, long nowMillis) {
-        forgottenStretches = ForgottenStretches.with(forgottenStretches, producerId, history, nowMillis);
+    void archived(ForgottenStretch stretch, long nowMillis) {
+        forgottenStretches = ForgottenStretches.with(forgottenStretches(nowMillis), stretch);
+    }
+
+    void forgot(long producerId) {
         highestForgottenProducer = Math.max(highestForgottenProducer, producerId);
+    }
+
+    /** As {@link Piece#unfreed}, but an empty piece stays while its archive speaks of retained messages, or that would go too. */
+    public List<SealedPiece> unfreedPieces() {
+        List<SealedPiece> unfreed = piece.unfreed();
+        return unfreed.isEmpty()
+                ? unfreed
+                : unfreed.stream()
+                        .filter(row -> !row.isEmpty() || !needsArchiveOf(row))
+                        .toList();
+    }
+
+    private boolean needsArchiveOf(SealedPiece row) {
+        return forgottenStretches.stream()
+                .anyMatch(stretch -> stretch.archive().piece() == row.number()
+                        && Math.min(stretch.producers().messagesEnd(), row.endOffset()) > firstRetainedOffset());
+    }
+
+    long maxTimestamp() {
+        return maxTimestamp;
     }
 
     void write(long[] words, int at) {

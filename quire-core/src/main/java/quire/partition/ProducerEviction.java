@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.Payload.ProducerCutoff;
 
 /**
- * Chooses the producers that a journal forgets. A forgotten producer's retry takes a search of the log, so no tenant may
+ * Chooses the producers that a journal forgets. A forgotten producer's retry takes a search of an archive, so no tenant may
  * push out another's. When the table is full, each of these steps gives only what the ones before it could not:
  *
  * <ol>
@@ -68,6 +68,25 @@ public final class ProducerEviction {
             return timeMillis < beforeMillis;
         });
         return List.copyOf(cutoffs.values());
+    }
+
+    /** The oldest producers of the sealed pieces that have more than a handoff can carry. */
+    public static List<ProducerCutoff> toFitHandoffs(JournalState state) {
+        if (state.producers().size() <= Handoffs.MAX_PRODUCERS) {
+            return List.of();
+        }
+        Map<Long, List<ProducerCutoff>> bySealedPiece = new LinkedHashMap<>();
+        state.producers().visitOldestFirst((row, _) -> {
+            if (state.partition(row.partitionId()) instanceof Partition held
+                    && held.piece().sealed()) {
+                bySealedPiece.computeIfAbsent(held.id(), _ -> new ArrayList<>()).add(row);
+            }
+            return true;
+        });
+        return bySealedPiece.values().stream()
+                .filter(rows -> rows.size() > Handoffs.MAX_PRODUCERS)
+                .map(rows -> rows.get(rows.size() - Handoffs.MAX_PRODUCERS - 1))
+                .toList();
     }
 
     /**

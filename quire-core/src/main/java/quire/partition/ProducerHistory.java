@@ -1,10 +1,8 @@
 package quire.partition;
 
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
-import quire.model.ForgottenStretch;
 import quire.model.Handoff;
 
 /**
@@ -43,20 +41,6 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
                 epoch, position, timeMillis, (int) Math.min(run, LONGEST_RUN), maxTimestamp, batches);
     }
 
-    /**
-     * For a forgotten producer whose latest batch was found in one of these stretches. If it shares that with others, its run may
-     * be taken for shorter than it was, but never for longer.
-     */
-    static ProducerHistory recalled(byte[] latest, List<ForgottenStretch> stretches) {
-        ProducerHistory alone = after(null, latest, 0, 0);
-        int run = stretches.stream()
-                .filter(each -> alone.latestOffset() >= each.startOffset() && alone.latestOffset() < each.endOffset())
-                .mapToInt(each -> each.provenRun(Batches.producerId(latest), alone.nextSequence()))
-                .min()
-                .orElse(0);
-        return new ProducerHistory(alone.epoch, 0, 0, Math.max(run, alone.run), alone.maxTimestamp, alone.batches);
-    }
-
     static ProducerHistory handedOff(Handoff.Producer producer, long position, long nowMillis) {
         long[] batches = producer.batches().stream().mapToLong(Long::longValue).toArray();
         return new ProducerHistory(
@@ -78,12 +62,7 @@ record ProducerHistory(short epoch, long position, long timeMillis, int run, lon
                 maxTimestamp);
     }
 
-    ProducerHistory withLatestOnly() {
-        long[] latest = Arrays.copyOfRange(batches, batches.length - BATCH_WORDS, batches.length);
-        return new ProducerHistory(epoch, position, timeMillis, run, maxTimestamp, latest);
-    }
-
-    long latestOffset() {
+    private long latestOffset() {
         return batches[batches.length - BATCH_WORDS + 1];
     }
 

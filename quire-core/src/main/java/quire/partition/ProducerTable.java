@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.ByteReader;
@@ -133,8 +135,25 @@ public final class ProducerTable {
         adoptRow(length);
     }
 
+    void expire(List<ProducerCutoff> cutoffs, Consumer<ProducerKey> forgotten) {
+        forEachCovered(cutoffs, row -> {
+            newCutoffs.put(words[row + PARTITION], cutoffThrough(row));
+            forgotten.accept(keyAt(row));
+            retire(row);
+        });
+    }
+
+    /** The rows that {@link #expire} would take, oldest first. */
+    void visitCovered(List<ProducerCutoff> cutoffs, BiConsumer<ProducerKey, ProducerHistory> visitor) {
+        forEachCovered(cutoffs, row -> visitor.accept(keyAt(row), historyAt(row)));
+    }
+
+    private ProducerKey keyAt(int row) {
+        return new ProducerKey(words[row + PARTITION], words[row + PRODUCER]);
+    }
+
     /** Looks at no row that is newer than all the cutoffs. */
-    void expire(List<ProducerCutoff> cutoffs, BiConsumer<ProducerKey, ProducerHistory> forgotten) {
+    private void forEachCovered(List<ProducerCutoff> cutoffs, IntConsumer action) {
         var byPartition = new Long2ObjectOpenHashMap<ProducerCutoff>();
         long latest = -1;
         for (ProducerCutoff cutoff : cutoffs) {
@@ -145,10 +164,7 @@ public final class ProducerTable {
             if (isCurrent(row)
                     && byPartition.get(words[row + PARTITION]) instanceof ProducerCutoff cutoff
                     && covers(cutoff, row)) {
-                var key = new ProducerKey(words[row + PARTITION], words[row + PRODUCER]);
-                newCutoffs.put(key.partitionId(), cutoffThrough(row));
-                forgotten.accept(key, historyAt(row));
-                retire(row);
+                action.accept(row);
             }
         }
     }
@@ -279,7 +295,7 @@ public final class ProducerTable {
             adoptRow(checkedLength(newEnd));
         }
         firstChanged = end;
-        expire(in.structs(ProducerCutoff::read), (_, _) -> {});
+        expire(in.structs(ProducerCutoff::read), _ -> {});
         newCutoffs = new HashMap<>();
     }
 

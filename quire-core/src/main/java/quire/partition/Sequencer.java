@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quire.model.Batches;
 import quire.model.Entry;
 import quire.model.ForgottenStretch;
+import quire.model.Handoff;
 import quire.model.Messages;
 import quire.model.Payload;
 import quire.model.Route;
@@ -32,11 +33,12 @@ public final class Sequencer {
      */
     public record OldRepeat(long latestOffset, boolean isCertain, boolean wasEvicted) implements Verdict {}
 
-    /** It can be judged only once these have been searched for its producer's latest batch. */
-    public record MayBeForgotten(List<ForgottenStretch> stretches) implements Verdict {}
-
-    /** It is as old as what long-forgotten producers wrote before this offset, so its original may be there. */
-    public record MayBeLate(long endOffset) implements Verdict {}
+    /**
+     * It can be judged only once these have been searched for its producer's row.
+     *
+     * @param isThorough whether they include the old ones
+     */
+    public record MayBeForgotten(List<ForgottenStretch> stretches, boolean isThorough) implements Verdict {}
 
     public enum Refusal implements Verdict {
         /** It is early or, if its producer has gone back to it, out of order. */
@@ -44,8 +46,8 @@ public final class Sequencer {
         STALE_EPOCH
     }
 
-    /** @param latestBatch its header, or null if the search found none */
-    public record Recalled(byte @Nullable [] latestBatch) {}
+    /** @param row null if the search found none */
+    public record Recalled(Handoff.@Nullable Producer row, boolean isThorough) {}
 
     /**
      * What else is known of a batch's producer.
@@ -53,7 +55,7 @@ public final class Sequencer {
      * @param hasGoneBack whether this is its oldest unanswered batch
      * @param reusesSequences whether it may give a stored batch's sequence to other messages, and stamp a retry afresh
      * @param isNotInLog whether a search for this batch's original has ended without it
-     * @param recalled null unless the log has been searched since it last wrote
+     * @param recalled null unless the archives have been searched since it last wrote
      */
     public record Sender(
             boolean hasGoneBack,
@@ -82,8 +84,7 @@ public final class Sequencer {
             return fresh;
         }
         if (historyOf(new ProducerKey(partitionId, producerId)) instanceof ProducerHistory history) {
-            Verdict old = judgeIfOld(partitionId, batch, history, sender);
-            return old != null ? old : follows(batch, history, sender) ? fresh : Refusal.DOES_NOT_FOLLOW;
+            return judgeIfNotNext(partitionId, batch, history, sender) instanceof Verdict verdict ? verdict : fresh;
         }
         Partition partition = committed.partition(partitionId);
         if (partition != null && judgeIfForgotten(batch, partition, sender) instanceof Verdict verdict) {
@@ -96,6 +97,11 @@ public final class Sequencer {
         return isOldest ? fresh : Refusal.DOES_NOT_FOLLOW;
     }
 
+    private @Nullable Verdict judgeIfNotNext(long partitionId, byte[] batch, ProducerHistory history, Sender sender) {
+        Verdict old = judgeIfOld(partitionId, batch, history, sender);
+        return old != null || follows(batch, history, sender) ? old : Refusal.DOES_NOT_FOLLOW;
+    }
+
     private static boolean follows(byte[] batch, ProducerHistory history, Sender sender) {
         if (Batches.producerEpoch(batch) != history.epoch()) {
             return Batches.baseSequence(batch) == 0;
@@ -106,44 +112,32 @@ public final class Sequencer {
                 : Batches.baseSequence(batch) == history.nextSequence();
     }
 
-    /** Null if nothing that is retained says that the batch is old, or leaves a gap. */
+    /** Null if no archive says that the batch is old, or leaves a gap. */
     private @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, Sender sender) {
-        if (partition.lastKnownOf(Batches.producerId(batch)) instanceof ProducerHistory history) {
-            return judgeByLatest(batch, partition, history, sender);
-        }
-        List<ForgottenStretch> stretches = partition.stretchesThatMayHold(Batches.producerId(batch));
-        if (sender.recalled() == null) {
-            List<ForgottenStretch> worthReading = stretches.stream()
-                    .filter(each -> isWorthReading(each, sender))
-                    .toList();
-            if (!worthReading.isEmpty()) {
-                return new MayBeForgotten(worthReading);
-            }
-        }
-        if (!(sender.recalled() instanceof Recalled(byte[] latest)) || latest == null) {
-            boolean mayBeLate = !stretches.isEmpty()
-                    && !isWorthReading(stretches.getFirst(), sender)
-                    && Batches.maxTimestamp(batch) <= stretches.getFirst().maxTimestamp();
-            return mayBeLate && !sender.isNotInLog()
-                    ? new MayBeLate(stretches.getFirst().endOffset())
-                    : null;
-        }
-        return judgeByLatest(
-                batch, partition, ProducerHistory.recalled(latest, partition.forgottenStretches()), sender);
+        return sender.recalled() instanceof Recalled recalled && recalled.row() instanceof Handoff.Producer row
+                ? judgeIfNotNext(partition.id(), batch, ProducerHistory.handedOff(row, 0, 0), sender)
+                : searchCalledFor(batch, partition, sender);
     }
 
-    private @Nullable Verdict judgeByLatest(byte[] batch, Partition partition, ProducerHistory history, Sender sender) {
-        // What was found is stored even if it has been deleted since. But then a later batch may have gone unread.
-        boolean leavesGap = !follows(batch, history, sender) && history.endOffset() > partition.firstRetainedOffset();
-        Verdict old = judgeIfOld(partition.id(), batch, history, sender);
-        return old == null && leavesGap ? Refusal.DOES_NOT_FOLLOW : old;
-    }
-
-    /** Producers come back after a long silence all the time. A fresh timestamp shows that it is no retry, unless retries get one too. */
-    private static boolean isWorthReading(ForgottenStretch stretch, Sender sender) {
-        return !stretch.isOld()
-                || (sender.reusesSequences()
-                        && stretch.endOffset() - stretch.startOffset() <= ForgottenStretches.SHORT_OFFSETS);
+    private @Nullable MayBeForgotten searchCalledFor(byte[] batch, Partition partition, Sender sender) {
+        long producerId = Batches.producerId(batch);
+        List<ForgottenStretch> all = partition.forgottenStretches(committed.timeMillis());
+        int old = ForgottenStretches.countOld(all, committed.timeMillis());
+        // A fresh timestamp shows that it is no late retry, unless retries get one too.
+        boolean mayBeLate = all.stream()
+                .limit(old)
+                .anyMatch(each -> each.mayHold(producerId)
+                        && (sender.reusesSequences()
+                                || Batches.maxTimestamp(batch)
+                                        <= each.producers().maxTimestamp()));
+        if (sender.recalled() instanceof Recalled recalled && (recalled.isThorough() || !mayBeLate)) {
+            return null;
+        }
+        List<ForgottenStretch> worthReading = all.stream()
+                .skip(mayBeLate ? 0 : old)
+                .filter(each -> each.mayHold(producerId))
+                .toList();
+        return worthReading.isEmpty() ? null : new MayBeForgotten(worthReading, mayBeLate);
     }
 
     /** Null if the batch comes after the producer's latest, or is a new one under a sequence that may be reused. */
@@ -171,6 +165,33 @@ public final class Sequencer {
         return latestOffset == ProducerHistory.NOT_SEEN
                 ? Refusal.DOES_NOT_FOLLOW
                 : new OldRepeat(latestOffset, history.isInRun(batch), wasEvicted);
+    }
+
+    /**
+     * The entry that must precede a fresh batch, if its producer's row would otherwise begin anew, and say nothing of earlier ones.
+     *
+     * @param isForgetting whether an uncommitted entry may be about to take rows from the table
+     */
+    public Payload.@Nullable RestoreProducer restorationFor(
+            long partitionId, byte[] batch, Sender sender, boolean isForgetting) {
+        long producerId = Batches.producerId(batch);
+        if (producerId < 0 || (!isForgetting && sender.recalled() == null)) {
+            return null;
+        }
+        var key = new ProducerKey(partitionId, producerId);
+        if (producers.containsKey(key)) {
+            return null;
+        }
+        Handoff.Producer row = committed.producers().get(key) instanceof ProducerHistory history
+                ? history.toHandOff(producerId, history.timeMillis())
+                : sender.recalled() instanceof Recalled recalled ? recalled.row() : null;
+        return row == null ? null : new Payload.RestoreProducer(partitionId, row);
+    }
+
+    public void appended(Entry entry, Payload.RestoreProducer restored) {
+        producers.put(
+                new ProducerKey(restored.pieceId(), restored.producer().id()),
+                ProducerHistory.handedOff(restored.producer(), entry.position(), entry.timeMillis()));
     }
 
     public void appended(Entry entry, Payload.Batch batch) {

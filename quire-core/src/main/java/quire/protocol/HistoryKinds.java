@@ -2,6 +2,7 @@ package quire.protocol;
 
 import quire.model.ByteWriter;
 import quire.model.CommittedBatch;
+import quire.model.Floor;
 import quire.model.Kinds;
 import quire.model.Message;
 import quire.protocol.HistoryMessage.BatchesSent;
@@ -13,6 +14,7 @@ import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRef;
 import quire.protocol.HistoryMessage.PieceRefusal;
+import quire.protocol.HistoryMessage.ReadArchive;
 import quire.protocol.HistoryMessage.ReadPiece;
 import quire.protocol.HistoryMessage.TimeFound;
 
@@ -46,6 +48,21 @@ final class HistoryKinds {
                         FindEpoch.class,
                         (m, out) -> query(m, out).int32(m.epoch()),
                         in -> new FindEpoch(in.int64(), in.string(), in.struct(PieceRef::read), in.int64(), in.int32()))
+                .add(
+                        77,
+                        ReadArchive.class,
+                        (m, out) -> query(m, out)
+                                .struct(m.written(), Floor::write)
+                                .int32(m.maxBytes())
+                                .bool(m.isUrgent()),
+                        in -> new ReadArchive(
+                                in.int64(),
+                                in.string(),
+                                in.struct(PieceRef::read),
+                                in.int64(),
+                                in.struct(Floor::read),
+                                in.int32(),
+                                in.bool()))
                 .add(76, BatchesSent.class, (m, out) -> out.int64(m.id()), in -> new BatchesSent(in.int64()))
                 .add(67, CancelQuery.class, (m, out) -> out.int64(m.id()), in -> new CancelQuery(in.int64()))
                 .add(

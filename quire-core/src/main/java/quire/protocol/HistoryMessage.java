@@ -4,6 +4,7 @@ import java.util.List;
 import quire.model.ByteReader;
 import quire.model.ByteWriter;
 import quire.model.CommittedBatch;
+import quire.model.Floor;
 import quire.model.Message;
 
 /** Between a partition's leader and the replicas of the journals that hold its earlier pieces. */
@@ -39,6 +40,10 @@ public sealed interface HistoryMessage extends Message {
 
         /** It is about the piece from here on, all of which a replica must retain to answer. */
         long offset();
+
+        default boolean isUrgent() {
+            return false;
+        }
     }
 
     sealed interface PieceAnswer extends HistoryMessage {}
@@ -52,6 +57,16 @@ public sealed interface HistoryMessage extends Message {
             implements PieceQuery {
         public static final long AT_OFFSET = -1;
     }
+
+    /**
+     * The answer has what is left of the rows from the offset on, and is empty if none is.
+     *
+     * @param piece names the archive, and the end of the stretch
+     * @param written see {@link quire.model.ForgottenStretch}
+     */
+    record ReadArchive(
+            long id, String tenant, PieceRef piece, long offset, Floor written, int maxBytes, boolean isUrgent)
+            implements PieceQuery {}
 
     record FindTime(long id, String tenant, PieceRef piece, long offset, long timestamp) implements PieceQuery {}
 

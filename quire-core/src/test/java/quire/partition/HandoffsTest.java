@@ -75,17 +75,27 @@ class HandoffsTest {
     }
 
     @Test
-    void producersBeyondTheLimitAreTheSilentOnesAndMayGoOnFromAnywhere() {
+    void producersBeyondTheLimitAreTheSilentOnesAndAreArchivedFirst() {
         for (int producer = 0; producer <= Handoffs.MAX_PRODUCERS; producer++) {
             write(producer);
         }
 
-        apply(target, 0, new Payload.ContinuePieces(List.of(sealAndHandOff(0))));
+        apply(source, 0, new Payload.SealPieces(List.of(ORDERS)));
+        assertThat(Handoffs.of(source, List.of(MOVED), 0)).isEmpty();
+        var place = new Archives.Place(7, source.position(), 0);
+        List<Payload> entries = Archives.toForget(source, ProducerEviction.toFitHandoffs(source), place, _ -> false);
+        entries.forEach(payload -> apply(source, 0, payload));
+
+        apply(target, 0, new Payload.ContinuePieces(Handoffs.of(source, List.of(MOVED), 0)));
 
         assertThat(target.producers().size()).isEqualTo(Handoffs.MAX_PRODUCERS);
-        assertThat(judge(target, 0, 0)).isEqualTo(new Sequencer.Repeat(0));
-        var goneBack = new Sequencer.Sender(true, false, false, null);
-        assertThat(new Sequencer(target).judge(MOVED.pieceId(), batch(0, 1), 0, goneBack))
+        assertThat(judge(target, 0, 0)).isInstanceOf(Sequencer.MayBeForgotten.class);
+        Handoff.Producer row =
+                Archives.rowsIn(((Payload.Batch) entries.getFirst()).bytes()).getFirst();
+        var recalled = new Sequencer.Sender(true, false, false, new Sequencer.Recalled(row, false));
+        assertThat(new Sequencer(target).judge(MOVED.pieceId(), batch(0, 0), 0, recalled))
+                .isEqualTo(new Sequencer.Repeat(0));
+        assertThat(new Sequencer(target).judge(MOVED.pieceId(), batch(0, 1), 0, recalled))
                 .isEqualTo(new Sequencer.Fresh(Handoffs.MAX_PRODUCERS + 1));
         assertThat(judge(target, 1, 0)).isEqualTo(new Sequencer.Repeat(1));
     }

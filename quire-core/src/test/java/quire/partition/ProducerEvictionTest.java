@@ -71,8 +71,7 @@ class ProducerEvictionTest {
     }
 
     private Map<Long, Integer> survivors() {
-        table.expire(
-                ProducerEviction.toFit(table, LIMIT, nowMillis, id -> id == DELETED ? null : "t" + id), (_, _) -> {});
+        table.expire(ProducerEviction.toFit(table, LIMIT, nowMillis, id -> id == DELETED ? null : "t" + id), _ -> {});
         Map<Long, Integer> counts = new TreeMap<>();
         table.visitOldestFirst((row, _) -> {
             counts.merge(row.partitionId(), 1, Integer::sum);

@@ -52,7 +52,7 @@ class ProducerTableTest {
 
     private void expire(long partitionId, long beforePosition) {
         List<ProducerKey> forgotten = new ArrayList<>();
-        table.expire(List.of(new Payload.ProducerCutoff(partitionId, beforePosition)), (key, _) -> forgotten.add(key));
+        table.expire(List.of(new Payload.ProducerCutoff(partitionId, beforePosition)), forgotten::add);
         assertThat(forgotten)
                 .isEqualTo(plain.entrySet().stream()
                         .filter(row -> row.getKey().partitionId() == partitionId

@@ -7,9 +7,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.model.Batches;
 import quire.model.Entry;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.partition.Sequencer.Fresh;
 import quire.partition.Sequencer.Refusal;
 import quire.partition.Sequencer.Repeat;
@@ -172,14 +174,88 @@ class SequencerTest {
         send(2, 0, 0, 1);
         send(3, 0, 0, 1);
         commit();
-        applyAt(0, new Payload.ExpireProducers(ProducerEviction.ofSilent(state.producers(), Long.MAX_VALUE)));
+        forgetAllAt(0);
+        Partition orders = requireNonNull(state.partition(ORDERS));
+        Partition archive = requireNonNull(state.partition(PieceIds.archiveOf(ORDERS)));
 
-        applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 1, 0, 0, 0))));
-        assertThat(requireNonNull(state.partition(ORDERS)).forgottenStretches()).hasSize(3);
+        applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 2, 0, 0, 0))));
+        assertThat(Archives.dueMillis(state, archive, 1000)).isEqualTo(Long.MAX_VALUE);
+        applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 3, 0, 0, 0))));
+        assertThat(orders.forgottenStretches()).hasSize(1);
+        assertThat(Archives.dueMillis(state, archive, 1000)).isEqualTo(ProducerEviction.LIFETIME_MILLIS);
 
-        applyAt(ProducerEviction.LIFETIME_MILLIS, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 2, 0, 0, 0))));
-        assertThat(requireNonNull(state.partition(ORDERS)).forgottenStretches()).hasSize(1);
-        assertThat(send(3, 0, 0, 1)).isEqualTo(new Repeat(2));
+        assertThat(Archives.trimOf(state, archive, ProducerEviction.LIFETIME_MILLIS))
+                .isNull();
+        applyAt(ProducerEviction.LIFETIME_MILLIS, new Payload.DeletePartitions(List.of(archive.id())));
+        assertThat(orders.forgottenStretches()).isEmpty();
+    }
+
+    @Test
+    void aProducerWhoseBatchFollowsTheEntryThatForgetsItKeepsItsRun() {
+        send(1, 0, 0, 3);
+        commit();
+        entriesThatForgetAll(0).forEach(this::append);
+
+        send(1, 0, 3, 1);
+        commit();
+        failOver();
+
+        assertThat(send(1, 0, 0, 3)).isEqualTo(new Repeat(0));
+    }
+
+    @Test
+    @ExpectedToFail("It looks like the new batch of a producer that has come back, and those wait for no old stretch")
+    void aLateRetryWithNewTimesIsLookedFor() {
+        send(1, 0, 0, 3);
+        expireAllProducers();
+
+        byte[] retry = ByteBuffer.wrap(batch(1, 0, 0, 3)).putLong(35, 1000).array();
+
+        assertThat(leader.judge(ORDERS, retry, 0, sender())).isInstanceOf(Sequencer.MayBeForgotten.class);
+    }
+
+    /** Three hundred producers every ten minutes for ten days, whose messages are deleted at once. */
+    @Test
+    void anArchiveLevelsOffThoughProducersKeepComing() {
+        long most = 0;
+        for (int round = 0; round < 1440; round++) {
+            long now = round * 600_000L;
+            for (int i = 0; i < 300; i++) {
+                byte[] bytes = batch(round * 300L + i, 0, 0, 1);
+                Batches.stamp(bytes, state.nextOffset(ORDERS), 1);
+                applyAt(now, new Payload.Batch(ORDERS, bytes));
+            }
+            forgetAllAt(now);
+            applyAt(now, new Payload.Trims(List.of(new Payload.Trim(ORDERS, state.nextOffset(ORDERS), 0, 0, 0))));
+            Partition archive = requireNonNull(state.partition(PieceIds.archiveOf(ORDERS)));
+            if (Archives.dueMillis(state, archive, now) <= now) {
+                applyAt(now, new Payload.Trims(List.of(requireNonNull(Archives.trimOf(state, archive, now)))));
+            }
+            long rows = archive.nextOffset() - archive.startOffset();
+            assertThat(rows).isGreaterThanOrEqualTo(300L * Math.min(round + 1, 144));
+            assertThat(requireNonNull(state.partition(ORDERS)).forgottenStretches())
+                    .hasSizeLessThanOrEqualTo(ForgottenStretches.MAX_PER_ARCHIVE);
+            most = Math.max(most, rows);
+        }
+
+        assertThat(most).as("rows, of which a day has 43,200").isLessThan(3 * 43_200);
+    }
+
+    private List<Payload> entriesThatForgetAll(long millis) {
+        return Archives.toForget(
+                state,
+                ProducerEviction.ofSilent(state.producers(), Long.MAX_VALUE),
+                new Archives.Place(0, state.position(), millis),
+                _ -> false);
+    }
+
+    private void forgetAllAt(long millis) {
+        entriesThatForgetAll(millis).forEach(payload -> applyAt(millis, payload));
+    }
+
+    private Entry append(Payload payload) {
+        uncommitted.add(new Entry(state.position() + uncommitted.size(), 1, 0, payload));
+        return uncommitted.getLast();
     }
 
     private void applyAt(long millis, Payload payload) {
@@ -195,9 +271,13 @@ class SequencerTest {
         Sequencer.Verdict verdict = leader.judge(ORDERS, bytes, firstNewProducerId, sender());
         if (verdict instanceof Fresh(long offset)) {
             Batches.stamp(bytes, offset, 1);
+            boolean isForgetting =
+                    uncommitted.stream().anyMatch(each -> each.payload() instanceof Payload.ExpireProducers);
+            if (leader.restorationFor(ORDERS, bytes, sender(), isForgetting) instanceof Payload.RestoreProducer row) {
+                leader.appended(append(row), row);
+            }
             var batch = new Payload.Batch(ORDERS, bytes);
-            uncommitted.add(new Entry(state.position() + uncommitted.size(), 1, 0, batch));
-            leader.appended(uncommitted.getLast(), batch);
+            leader.appended(append(batch), batch);
         }
         return verdict;
     }
@@ -205,17 +285,15 @@ class SequencerTest {
     private void commit() {
         for (Entry entry = uncommitted.poll(); entry != null; entry = uncommitted.poll()) {
             state.apply(entry);
-            leader.committed(entry, (Payload.Batch) entry.payload());
+            if (entry.payload() instanceof Payload.Batch batch) {
+                leader.committed(entry, batch);
+            }
         }
     }
 
     private void expireAllProducers() {
         commit();
-        state.apply(new Entry(
-                state.position(),
-                1,
-                ProducerEviction.LIFETIME_MILLIS,
-                new Payload.ExpireProducers(ProducerEviction.ofSilent(state.producers(), Long.MAX_VALUE))));
+        forgetAllAt(ProducerEviction.LIFETIME_MILLIS);
         assertThat(state.producers().size()).isZero();
     }
 

@@ -28,9 +28,6 @@ final class IdempotentProducer {
     private static final long REQUEST_TIMEOUT = 3 * World.SECOND;
     private static final long BACKOFF = 100 * World.MILLI;
 
-    /** Stands for the delivery timeout, which only a stored and deleted batch of an evicted producer may reach. */
-    private static final int UNPROVEN_ANSWERS = 5;
-
     private static final class Connection {
         final NodeProcess process;
         final Resends<Long> resends;
@@ -44,7 +41,6 @@ final class IdempotentProducer {
     private static final class Batch {
         final Attempt.Content content;
         boolean wasSent;
-        int unprovenAnswers;
 
         @Nullable
         Attempt inFlight;
@@ -96,7 +92,7 @@ final class IdempotentProducer {
 
     /** After accepted loss its sequences may be ahead of the journal's, and a real client would start afresh. */
     private boolean isFinished() {
-        return partition.isDeleted() || !partition.keepsPromises() || partition.history.isDerailed(id);
+        return partition.isDeleted() || !partition.keepsPromises();
     }
 
     private void sendWhatMayGo() {
@@ -165,11 +161,6 @@ final class IdempotentProducer {
             // librdkafka then stops for good, or renumbers its batches in every partition and so duplicates them.
             throw world.violation("%s of a stock producer was refused as out of order", attempt);
         } else {
-            if (outcome == Outcome.TIMED_OUT
-                    && partition.history.mayBeUnprovable(batch.content)
-                    && ++batch.unprovenAnswers == UNPROVEN_ANSWERS) {
-                unacknowledged.remove(batch);
-            }
             backOff();
         }
     }

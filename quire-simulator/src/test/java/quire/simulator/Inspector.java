@@ -13,6 +13,7 @@ import quire.model.CommittedBatch;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
 import quire.model.OffsetRange;
+import quire.model.PieceIds;
 import quire.model.SealedPiece;
 import quire.model.Topology;
 import quire.partition.Partition;
@@ -112,7 +113,7 @@ final class Inspector {
         long hash = 0;
         boolean complete = true;
         for (Partition held : replica.state().partitions()) {
-            SimulatedPartition partition = cluster.partition(held.id());
+            SimulatedPartition partition = cluster.partition(PieceIds.ownerOf(held.id()));
             for (long offset = held.startOffset(); offset < held.nextOffset(); ) {
                 List<CommittedBatch> batches = read(replica, new OffsetRange(held.id(), offset, held.nextOffset()));
                 if (batches.isEmpty()) {
@@ -120,7 +121,7 @@ final class Inspector {
                     break;
                 }
                 List<byte[]> bytes = batches.stream().map(CommittedBatch::bytes).toList();
-                if (partition.keepsPromises()) {
+                if (partition.keepsPromises() && !PieceIds.isArchive(held.id())) {
                     partition.history.checkRead(node, offset, bytes);
                 }
                 hash += bytes.stream().mapToLong(Arrays::hashCode).sum();
@@ -208,7 +209,7 @@ final class Inspector {
         for (SimulatedPartition partition : cluster.partitions()) {
             for (int journal : partition.isDeleted() ? partition.pieces.journals() : Set.<Integer>of()) {
                 for (SimulatedNode node : cluster.nodes()) {
-                    if (!node.piecesOf(partition, journal).isEmpty()) {
+                    if (!node.piecesOf(partition, journal).isEmpty() || node.archivedBytes(partition, journal) > 0) {
                         return Optional.of(node + " still holds the deleted " + partition + " in journal " + journal);
                     }
                 }

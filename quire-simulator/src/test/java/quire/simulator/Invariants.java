@@ -25,6 +25,7 @@ import quire.model.JournalRow;
 import quire.model.Member;
 import quire.model.NodeInfo;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.Route;
 import quire.model.Topology;
 import quire.partition.JournalState;
@@ -322,6 +323,9 @@ final class Invariants {
     private void applyToPartitions(int journal, JournalState state, Entry entry) {
         Set<Long> changed = new LinkedHashSet<>();
         BiConsumer<Long, Consumer<PieceHistory>> change = (pieceId, how) -> {
+            if (PieceIds.isArchive(pieceId)) {
+                return;
+            }
             SimulatedPartition partition = cluster.partition(pieceId);
             if (partition.keepsPromises()) {
                 how.accept(partition.pieces);
@@ -329,6 +333,7 @@ final class Invariants {
             }
         };
         switch (entry.payload()) {
+            case Payload.Batch(long id, byte[] _) when PieceIds.isArchive(id) -> {}
             case Payload.Batch(long id, byte[] bytes) -> {
                 SimulatedPartition partition = cluster.partition(id);
                 if (partition.keepsPromises()) {
@@ -344,10 +349,6 @@ final class Invariants {
                 trims.forEach(trim -> change.accept(trim.partitionId(), pieces -> pieces.onSealedTrim(journal, trim)));
             case Payload.DeletePartitions(var ids) ->
                 ids.forEach(id -> change.accept(id, pieces -> pieces.onDrop(journal, id)));
-            case Payload.ExpireProducers(var cutoffs) ->
-                cutoffs.stream()
-                        .map(Payload.ProducerCutoff::partitionId)
-                        .forEach(id -> change.accept(id, pieces -> pieces.onProducersExpired(journal, id)));
             case Payload.SealPieces(var ids) ->
                 ids.forEach(id -> change.accept(id, pieces -> pieces.onSeal(journal, id)));
             case Payload.ContinuePieces(var handoffs) ->
@@ -356,7 +357,10 @@ final class Invariants {
                         .forEach(route -> change.accept(route.pieceId(), pieces -> pieces.onContinue(journal, route)));
             case Payload.UnlistPieces(var unlistings) -> unlistings.forEach(each -> changed.add(each.pieceId()));
             case Payload.OpenPartitions(var ids) -> changed.addAll(ids);
-            case Payload.EpochStart _, Payload.MetadataSeen _ -> {}
+            case Payload.EpochStart _,
+                    Payload.MetadataSeen _,
+                    Payload.ExpireProducers _,
+                    Payload.RestoreProducer _ -> {}
         }
         for (long pieceId : changed) {
             SimulatedPartition partition = cluster.partition(pieceId);

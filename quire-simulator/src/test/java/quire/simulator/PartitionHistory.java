@@ -2,12 +2,10 @@ package quire.simulator;
 
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import quire.broker.AppendResult;
 import quire.broker.EpochEnd;
@@ -26,8 +24,6 @@ final class PartitionHistory {
     private final NavigableMap<Long, Batch> batches = new TreeMap<>();
     private final Map<Long, Integer> nextSequences = new HashMap<>();
     private final Map<Attempt.Content, Long> idempotent = new HashMap<>();
-    private final Map<Long, Long> endOffsets = new HashMap<>();
-    private final Set<Long> derailed = new HashSet<>();
     private long startOffset;
     private long nextOffset;
     private long bytesEver;
@@ -35,8 +31,6 @@ final class PartitionHistory {
 
     /** What lies before this was due by a limit that may since have been raised. */
     private long wasDueBefore;
-
-    private boolean mayForgetProducers;
 
     PartitionHistory(World world, SimulatedPartition partition) {
         this.world = world;
@@ -90,26 +84,16 @@ final class PartitionHistory {
     private void checkSequence(Attempt attempt) {
         Attempt.Content content = attempt.content;
         long producer = content.producerId();
-        if (producer < 0 || isDerailed(producer)) {
+        if (producer < 0) {
             return;
         }
         int expected = nextSequences.getOrDefault(producer, 0);
-        // The one known way to a duplicate: the journal has forgotten the producer, and all its messages are deleted.
-        boolean hasLeftNoTrace = mayForgetProducers && endOffsets.getOrDefault(producer, 0L) <= startOffset;
-        if (hasLeftNoTrace && hasCommitted(content)) {
-            derailed.add(producer);
-        } else if (content.sequence() != expected) {
+        if (content.sequence() != expected) {
             throw world.violation(
                     "%s was duplicated or reordered: sequence %d, not %d", attempt, content.sequence(), expected);
         }
         expectSequence(producer, content.sequence() + content.records());
-        endOffsets.put(producer, nextOffset + content.records());
         idempotent.put(content, nextOffset + content.records());
-    }
-
-    /** Whether it has met that duplicate. Its later batches then don't follow what the journal has. */
-    boolean isDerailed(long producerId) {
-        return derailed.contains(producerId);
     }
 
     void expectSequence(long producerId, int sequence) {
@@ -118,15 +102,6 @@ final class PartitionHistory {
 
     boolean hasCommitted(Attempt.Content content) {
         return idempotent.containsKey(content);
-    }
-
-    /** Whether it is stored, but the journal may have nothing left to tell that by. */
-    boolean mayBeUnprovable(Attempt.Content content) {
-        return mayForgetProducers && idempotent.getOrDefault(content, Long.MAX_VALUE) <= startOffset;
-    }
-
-    void onProducersExpired() {
-        mayForgetProducers = true;
     }
 
     void onTrimRequest(long offset) {
@@ -199,7 +174,7 @@ final class PartitionHistory {
         if (attempt.committed && attempt.wasRefusedForGood()) {
             throw world.violation("%s was committed, yet answered with %s", attempt, result);
         }
-        if (result.outcome() == Outcome.ALREADY_STORED && !isDerailed(attempt.content.producerId())) {
+        if (result.outcome() == Outcome.ALREADY_STORED) {
             Long end = idempotent.get(attempt.content);
             if (end == null) {
                 throw world.violation("%s was called a duplicate, but isn't committed", attempt);

@@ -190,13 +190,6 @@ final class PieceHistory {
         span.stage = Stage.DROPPED;
     }
 
-    /** What an old piece forgets after it has been continued must make no difference. */
-    void onProducersExpired(int journal, long pieceId) {
-        if (isNewest(journal, pieceId)) {
-            history.onProducersExpired();
-        }
-    }
-
     /** The newest piece speaks for the whole partition, and is all that remembers the older ones. */
     void checkState(int journal, Partition held) {
         if (!isNewest(journal, held.id()) || partition.isDeleted()) {

@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -13,26 +12,13 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
-import quire.model.ForgottenStretch;
 import quire.model.Messages;
 import quire.model.Route;
 import quire.model.Topic;
-import quire.storage.BatchInfo;
 
-/** Looks for the last batch of some kind among a partition's committed ones, a leg at a time. For the engine thread. */
-final class LogSearch {
-    static final int LEG_BYTES = 64 << 20;
-
-    private static final int READ_BYTES = 256 << 10;
-
-    /** Beyond this it is a backlog like a consumer's, and must spare other producers. */
-    private static final int UNPACED_BYTES = 2 * READ_BYTES;
-
-    /** Clients may put any time on their messages, and one that isn't retrying must not wait for a whole partition to be read. */
-    private static final int LATE_BYTES = 16 << 20;
-
+/** Looks for a repeat's original among a partition's committed batches. */
+final class LogSearch implements Search {
     private static final int FIRST_STEP_BACK = 16;
-    private static final int NEAR_OFFSETS = 128;
 
     private record Range(long from, long end) {}
 
@@ -49,14 +35,11 @@ final class LogSearch {
     private @Nullable CompletableFuture<List<CommittedBatch>> reading;
 
     private long readingFrom;
-    private long maxBytes = Long.MAX_VALUE;
-    /** Until the index has been asked where the first batch is that reaches it. */
-    private OptionalLong timestampToSeek = OptionalLong.empty();
 
-    private LogSearch(ProducedBatch write, Predicate<byte[]> isWanted) {
+    private LogSearch(ProducedBatch write) {
         this.topic = write.topic();
         this.route = write.route();
-        this.isWanted = isWanted;
+        this.isWanted = holdsSequenceOf(write.batch());
     }
 
     /**
@@ -65,19 +48,10 @@ final class LogSearch {
      * @param latestOffset where it is if nobody else wrote to the partition; other writers make it earlier
      */
     static LogSearch forOriginal(ProducedBatch repeat, long latestOffset) {
-        var search = new LogSearch(repeat, holdsSequenceOf(repeat.batch()));
+        var search = new LogSearch(repeat);
         for (long end = latestOffset + 1, step = FIRST_STEP_BACK; end > 0; end -= step, step *= 2) {
             search.unread.add(new Range(end - step, end));
         }
-        return search;
-    }
-
-    /** For the original of what may be a very late retry, a short way on from the first batch that is as young. */
-    static LogSearch forLateOriginal(ProducedBatch write, long endOffset) {
-        var search = new LogSearch(write, holdsSequenceOf(write.batch()));
-        search.unread.add(new Range(0, endOffset));
-        search.timestampToSeek = OptionalLong.of(Batches.maxTimestamp(write.batch()));
-        search.maxBytes = LATE_BYTES;
         return search;
     }
 
@@ -90,21 +64,8 @@ final class LogSearch {
                 && ((sequence - Batches.baseSequence(batch)) & Integer.MAX_VALUE) < Batches.recordCount(batch);
     }
 
-    /** For the latest batch of a producer that may have been forgotten. */
-    static LogSearch forProducer(ProducedBatch write, List<ForgottenStretch> stretches) {
-        long producerId = Batches.producerId(write.batch());
-        var search = new LogSearch(write, batch -> Batches.producerId(batch) == producerId);
-        for (ForgottenStretch stretch : stretches) {
-            // One read is likely to cover both, and on a slow disk it is the number of reads that counts.
-            boolean isNear = !search.unread.isEmpty()
-                    && stretch.startOffset() - search.unread.getFirst().end() < NEAR_OFFSETS;
-            search.unread.push(
-                    new Range(isNear ? search.unread.pop().from() : stretch.startOffset(), stretch.endOffset()));
-        }
-        return search;
-    }
-
-    boolean isFinished() {
+    @Override
+    public boolean isFinished() {
         return unread.isEmpty();
     }
 
@@ -123,12 +84,13 @@ final class LogSearch {
         return isCopy ? found : null;
     }
 
-    long bytesRead() {
+    @Override
+    public long bytesRead() {
         return bytesRead;
     }
 
-    /** Completes on the engine thread. After a failure, too, the next leg goes on where this one stopped. */
-    CompletableFuture<Void> runLeg(LedJournal led, Executor engine) {
+    @Override
+    public CompletableFuture<Void> runLeg(LedJournal led, Executor engine) {
         var leg = new CompletableFuture<Void>();
         readOn(led, engine, bytesRead + LEG_BYTES, leg);
         return leg;
@@ -144,19 +106,12 @@ final class LogSearch {
                 unread.clear();
             }
         }
-        if (bytesRead >= maxBytes || (found != null && maxBytes != Long.MAX_VALUE)) {
-            unread.clear();
-        }
         if (isFinished() || bytesRead >= byteLimit) {
             leg.complete(null);
             return;
         }
         long from = Math.max(start, unread.getFirst().from());
-        if (timestampToSeek.isPresent()) {
-            seek(led, engine, from, byteLimit, leg);
-            return;
-        }
-        // What was forgotten lately is mostly still in memory, and on a slow disk a few reads would hold its producer
+        // What was written lately is mostly still in memory, and on a slow disk a few reads would hold its producer
         // up for long.
         if (bytesRead < UNPACED_BYTES
                 && led.readFresh(route.pieceId(), from, READ_BYTES, ByteBuffer::allocate) instanceof ByteBuffer fresh) {
@@ -189,27 +144,11 @@ final class LogSearch {
     }
 
     /** The replicas that have dropped a piece refuse to read it, which leaves the read with whichever is too slow to have. */
-    void skipIfDeleted(LedJournal led) {
+    @Override
+    public void skipIfDeleted(LedJournal led) {
         if (reading != null && readingFrom < led.startOffset(route.pieceId())) {
             reading.complete(List.of());
         }
-    }
-
-    private void seek(LedJournal led, Executor engine, long from, long byteLimit, CompletableFuture<Void> leg) {
-        led.findTimestamp(topic, route, from, timestampToSeek.orElseThrow())
-                .whenCompleteAsync(
-                        (first, failure) -> {
-                            if (failure != null) {
-                                leg.completeExceptionally(failure);
-                            } else {
-                                long end = unread.pop().end();
-                                unread.push(new Range(
-                                        first.map(BatchInfo::baseOffset).orElse(end), end));
-                                timestampToSeek = OptionalLong.empty();
-                                readOn(led, engine, byteLimit, leg);
-                            }
-                        },
-                        engine);
     }
 
     private void examine(byte[] batch) {

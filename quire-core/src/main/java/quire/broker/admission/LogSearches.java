@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
@@ -29,20 +30,25 @@ final class LogSearches {
     private static final int WAIT_TICKS = 3 * Ticks.PER_SECOND;
     private static final int IDLE_TICKS = 120 * Ticks.PER_SECOND;
 
-    /** @param batch its epoch and sequence, or -1 for whichever is the producer's latest */
-    record Key(long pieceId, long producerId, long batch) {
-        static Key ofProducer(ProducedBatch write) {
-            return new Key(write.pieceId(), Batches.producerId(write.batch()), -1);
+    /** @param batch its epoch and sequence, or a negative number in a search for the producer's row */
+    record Key(long partitionId, int piece, long producerId, long batch) {
+        static Key ofProducer(ProducedBatch write, boolean isThorough) {
+            return new Key(
+                    write.route().partitionId(),
+                    write.route().piece(),
+                    Batches.producerId(write.batch()),
+                    isThorough ? -2 : -1);
         }
 
         static Key ofOriginal(ProducedBatch write) {
             long batch = (long) Batches.producerEpoch(write.batch()) << 32 | Batches.baseSequence(write.batch());
-            return new Key(write.pieceId(), Batches.producerId(write.batch()), batch);
+            return new Key(
+                    write.route().partitionId(), write.route().piece(), Batches.producerId(write.batch()), batch);
         }
     }
 
     private static final class Job {
-        final LogSearch search;
+        final Search search;
         List<ProducedBatch> waiting = new ArrayList<>();
         /** Running, or in line to. */
         boolean isBusy;
@@ -50,7 +56,7 @@ final class LogSearches {
         long chargedBytes;
         long askedAtTick;
 
-        Job(LogSearch search) {
+        Job(Search search) {
             this.search = search;
         }
     }
@@ -77,7 +83,7 @@ final class LogSearches {
 
     /** Null until the writes that wait for it are handed on, so that no later one overtakes them. */
     @Nullable
-    LogSearch get(String tenant, Key key) {
+    Search get(String tenant, Key key) {
         return byTenant.get(tenant) instanceof Share share && share.jobs.get(key) instanceof Job job && !job.isBusy
                 ? job.search
                 : null;
@@ -94,11 +100,8 @@ final class LogSearches {
     }
 
     /** Has the write wait for the next leg of a search, and then hands it on or refuses it for now. */
-    void await(
-            ProducedBatch write,
-            Key key,
-            Supplier<LogSearch> newSearch,
-            BiConsumer<ProducedBatch, LogSearch> afterLeg) {
+    <S extends Search> void await(
+            ProducedBatch write, Key key, Class<S> kind, Supplier<S> newSearch, BiConsumer<ProducedBatch, S> afterLeg) {
         Share share = byTenant.computeIfAbsent(write.topic().tenant(), _ -> new Share());
         Job job = share.jobs.computeIfAbsent(key, _ -> new Job(newSearch.get()));
         if (share.jobs.size() > KEPT && !makeRoom(share, job)) {
@@ -111,7 +114,7 @@ final class LogSearches {
             job.waiting.add(write);
             if (!job.isBusy) {
                 job.isBusy = true;
-                share.line.add(() -> run(share, job, afterLeg));
+                share.line.add(() -> run(share, job, searched -> afterLeg.accept(searched, kind.cast(job.search))));
                 startNext(share);
             }
         }
@@ -128,7 +131,7 @@ final class LogSearches {
         }
     }
 
-    private void run(Share share, Job job, BiConsumer<ProducedBatch, LogSearch> afterLeg) {
+    private void run(Share share, Job job, Consumer<ProducedBatch> afterLeg) {
         if (job.waiting.isEmpty()) {
             job.isBusy = false;
             return;
@@ -141,7 +144,7 @@ final class LogSearches {
                             share.running--;
                             job.isBusy = false;
                             if (failure == null) {
-                                takeWaiting(job).forEach(write -> afterLeg.accept(write, job.search));
+                                takeWaiting(job).forEach(afterLeg);
                             } else {
                                 refuseWaiting(job, Outcome.TIMED_OUT);
                             }

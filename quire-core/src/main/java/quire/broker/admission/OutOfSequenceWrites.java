@@ -1,25 +1,26 @@
 package quire.broker.admission;
 
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quire.broker.AppendResult;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.broker.admission.LogSearches.Key;
+import quire.broker.history.HistoryReader;
 import quire.broker.status.Telemetry;
 import quire.model.Batches;
-import quire.model.ForgottenStretch;
 import quire.partition.Sequencer;
 
 /** Answers the batches that neither follow their producer's last one nor repeat a recent one. */
 final class OutOfSequenceWrites {
     private final LedJournal led;
+    private final HistoryReader archives;
     private final LogSearches searches;
     private final Telemetry telemetry;
 
-    OutOfSequenceWrites(LedJournal led, LogSearches searches, Telemetry telemetry) {
+    OutOfSequenceWrites(LedJournal led, HistoryReader archives, LogSearches searches, Telemetry telemetry) {
         this.led = led;
+        this.archives = archives;
         this.searches = searches;
         this.telemetry = telemetry;
     }
@@ -55,6 +56,7 @@ final class OutOfSequenceWrites {
         searches.await(
                 write,
                 Key.ofOriginal(write),
+                LogSearch.class,
                 () -> LogSearch.forOriginal(write, repeat.latestOffset()),
                 (searched, search) -> {
                     if (searched.reusesSequences()) {
@@ -63,14 +65,6 @@ final class OutOfSequenceWrites {
                         answerAfterLeg(searched, search, repeat);
                     }
                 });
-    }
-
-    void answerIfLate(ProducedBatch write, long endOffset, Consumer<ProducedBatch> judgeAgain) {
-        searches.await(
-                write,
-                Key.ofOriginal(write),
-                () -> LogSearch.forLateOriginal(write, endOffset),
-                (searched, search) -> confirmOrJudgeAgain(searched, search, judgeAgain));
     }
 
     private void confirmOrJudgeAgain(ProducedBatch write, LogSearch search, Consumer<ProducedBatch> judgeAgain) {
@@ -111,17 +105,27 @@ final class OutOfSequenceWrites {
 
     /** What a finished {@link #recall} has found of the write's producer. */
     Sequencer.@Nullable Recalled recalled(ProducedBatch write) {
-        return !searches.isEmpty()
-                        && searches.get(write.topic().tenant(), Key.ofProducer(write)) instanceof LogSearch search
+        if (searches.isEmpty()) {
+            return null;
+        }
+        return recalled(write, true) instanceof Sequencer.Recalled thorough ? thorough : recalled(write, false);
+    }
+
+    private Sequencer.@Nullable Recalled recalled(ProducedBatch write, boolean isThorough) {
+        return searches.get(write.topic().tenant(), Key.ofProducer(write, isThorough)) instanceof ArchiveSearch search
                         && search.isFinished()
-                ? new Sequencer.Recalled(search.found())
+                ? new Sequencer.Recalled(search.found(), isThorough)
                 : null;
     }
 
-    /** Looks for the latest batch of the write's producer, and then has the write judged again. */
-    void recall(ProducedBatch write, List<ForgottenStretch> stretches, Consumer<ProducedBatch> judgeAgain) {
+    /** Looks for the row of the write's producer, and then has the write judged again. */
+    void recall(ProducedBatch write, Sequencer.MayBeForgotten where, Consumer<ProducedBatch> judgeAgain) {
         searches.await(
-                write, Key.ofProducer(write), () -> LogSearch.forProducer(write, stretches), (searched, search) -> {
+                write,
+                Key.ofProducer(write, where.isThorough()),
+                ArchiveSearch.class,
+                () -> new ArchiveSearch(archives, write, where.stretches()),
+                (searched, search) -> {
                     if (search.isFinished()) {
                         judgeAgain.accept(searched);
                     } else {
@@ -133,7 +137,8 @@ final class OutOfSequenceWrites {
     /** What was found of its producer, and of its sequence, is now out of date. */
     void onAppended(ProducedBatch write) {
         if (!searches.isEmpty()) {
-            searches.forget(write.topic().tenant(), Key.ofProducer(write));
+            searches.forget(write.topic().tenant(), Key.ofProducer(write, false));
+            searches.forget(write.topic().tenant(), Key.ofProducer(write, true));
             searches.forget(write.topic().tenant(), Key.ofOriginal(write));
         }
     }

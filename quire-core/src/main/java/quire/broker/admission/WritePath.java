@@ -99,9 +99,8 @@ public final class WritePath {
         switch (sequencer.judge(write.pieceId(), write.batch(), write.topic().firstNewProducerId(), sender)) {
             case Sequencer.Repeat(long baseOffset) -> inFlight.awaitRepeat(write, baseOffset);
             case Sequencer.OldRepeat repeat -> outOfSequence.answerFromLog(write, repeat, this::submitAgain);
-            case Sequencer.MayBeLate(long endOffset) -> outOfSequence.answerIfLate(write, endOffset, this::submitAgain);
-            case Sequencer.MayBeForgotten(var stretches) -> outOfSequence.recall(write, stretches, this::submitAgain);
-            case Sequencer.Verdict verdict -> admitNew(write, verdict);
+            case Sequencer.MayBeForgotten search -> outOfSequence.recall(write, search, this::submitAgain);
+            case Sequencer.Verdict verdict -> admitNew(write, verdict, sender);
         }
     }
 
@@ -111,12 +110,12 @@ public final class WritePath {
     }
 
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
-    private void admitNew(ProducedBatch write, Sequencer.Verdict verdict) {
+    private void admitNew(ProducedBatch write, Sequencer.Verdict verdict, Sequencer.Sender sender) {
         Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
         if (space != Outcome.OK) {
             write.refuse(space, telemetry);
         } else if (verdict instanceof Sequencer.Fresh(long baseOffset)) {
-            append(write, baseOffset);
+            append(write, baseOffset, sender);
         } else if (verdict instanceof Sequencer.Refusal refusal) {
             switch (refusal) {
                 case STALE_EPOCH -> write.refuse(Outcome.STALE_PRODUCER_EPOCH, telemetry);
@@ -125,12 +124,16 @@ public final class WritePath {
         }
     }
 
-    private void append(ProducedBatch write, long baseOffset) {
+    private void append(ProducedBatch write, long baseOffset, Sequencer.Sender sender) {
         if (write.expectedOffset() != Broker.ANY_OFFSET && write.expectedOffset() != baseOffset) {
             write.refuse(Outcome.UNEXPECTED_OFFSET, telemetry);
             return;
         }
         spaceAdmission.charge(write, journalId);
+        if (sequencer.restorationFor(write.pieceId(), write.batch(), sender, log.isArchiving())
+                instanceof Payload.RestoreProducer restored) {
+            sequencer.appended(log.leader().append(restored), restored);
+        }
         Batches.stamp(write.batch(), baseOffset, write.route().clientEpoch(log.epoch()));
         Payload.Batch batch = new Payload.Batch(write.pieceId(), write.batch());
         sequencer.appended(log.leader().append(batch), batch);

@@ -4,6 +4,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import quire.broker.Host;
 import quire.broker.LedJournal;
+import quire.broker.history.HistoryReader;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
@@ -22,6 +23,7 @@ public final class WritePathFactory {
     private final InFlightWindow hotWindow;
     private final SpaceAdmission space;
     private final Catalog catalog;
+    private final HistoryReader archives;
     private final BooleanSupplier isDiskBacklogged;
     private final BooleanSupplier isDiskSlow;
     private final Host host;
@@ -33,6 +35,7 @@ public final class WritePathFactory {
             InFlightWindow hotWindow,
             SpaceAdmission space,
             Catalog catalog,
+            HistoryReader archives,
             BooleanSupplier isDiskBacklogged,
             BooleanSupplier isDiskSlow,
             Host host,
@@ -42,6 +45,7 @@ public final class WritePathFactory {
         this.hotWindow = hotWindow;
         this.space = space;
         this.catalog = catalog;
+        this.archives = archives;
         this.isDiskBacklogged = isDiskBacklogged;
         this.isDiskSlow = isDiskSlow;
         this.host = host;
@@ -58,7 +62,7 @@ public final class WritePathFactory {
                 catalog,
                 space,
                 inFlightWrites(journal, view),
-                new OutOfSequenceWrites(view, searches, telemetry),
+                new OutOfSequenceWrites(view, archives, searches, telemetry),
                 settleSoon,
                 telemetry,
                 host::elapsedNanos);

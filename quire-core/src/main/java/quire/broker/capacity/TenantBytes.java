@@ -19,6 +19,9 @@ public final class TenantBytes {
     private static final int LOOKUPS_PER_TICK_OF_REST = 200;
     private static final int LONGEST_REST_TICKS = 10 * Ticks.PER_SECOND;
 
+    /** Thousands of producers. Others go by the size of their messages, which is all that they can see. */
+    private static final long FREE_ARCHIVE_BYTES = 1 << 20;
+
     /**
      * @param uncounted the rest of the tenant's partitions
      * @param restTicks how long to wait before counting again, so that a large tenant can't keep the engine busy
@@ -45,7 +48,7 @@ public final class TenantBytes {
                 Route route = catalog.routeOf(topic, index);
                 JournalState state = inSync.apply(route.journal());
                 if (state != null && state.partition(route.pieceId()) instanceof Partition piece) {
-                    bytes += piece.retainedBytesWithHistory();
+                    bytes += piece.retainedBytesWithHistory() + chargeForArchive(state, piece.id());
                 } else if (state == null || route.hasMoved()) {
                     uncounted.add(route);
                 }
@@ -60,7 +63,7 @@ public final class TenantBytes {
             return 0;
         }
         return state.partition(pieceId) instanceof Partition piece
-                ? piece.retainedBytesWithHistory()
+                ? piece.retainedBytesWithHistory() + chargeForArchive(state, pieceId)
                 : StoredBytes.ABSENT;
     }
 
@@ -87,9 +90,17 @@ public final class TenantBytes {
 
     private long ownBytes(int journal, long pieceId) {
         return inSync.apply(journal) instanceof JournalState state
-                        && state.partition(pieceId) instanceof Partition piece
-                ? piece.retainedBytes()
+                ? bytesOf(state, pieceId) + bytesOf(state, PieceIds.archiveOf(pieceId))
                 : 0;
+    }
+
+    /** No retention frees an archive for a day, so nothing else would stop a tenant that starts a producer for each batch. */
+    private static long chargeForArchive(JournalState state, long pieceId) {
+        return Math.max(0, bytesOf(state, PieceIds.archiveOf(pieceId)) - FREE_ARCHIVE_BYTES);
+    }
+
+    private static long bytesOf(JournalState state, long id) {
+        return state.partition(id) instanceof Partition held ? held.retainedBytes() : 0;
     }
 
     private static int restAfter(int lookups) {

@@ -17,6 +17,7 @@ import quire.broker.scheduling.MaintenanceQueue;
 import quire.model.Catalog;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.SealedPiece;
 import quire.model.Topic;
 import quire.partition.Partition;
@@ -100,11 +101,12 @@ public final class DamageTrimmer {
             long id = trim.partitionId();
             Topic topic = catalog.topic(Topic.numberOf(id));
             LOG.warn(
-                    "Giving up offsets {} to {} of {}-{}: journal {} has no intact copy of the last of them",
+                    "Giving up offsets {} to {} of {}{}-{}: journal {} has no intact copy of the last of them",
                     journal.replica().state().firstRetainedOffset(id),
                     trim.startOffset() - 1,
+                    PieceIds.isArchive(id) ? "the archive of forgotten producers of " : "",
                     topic == null ? "a deleted topic" : topic.name(),
-                    topic == null ? "?" : topic.indexOf(id),
+                    topic == null ? "?" : topic.indexOf(PieceIds.ownerOf(id)),
                     journal.id());
             if (journal.replica().state().partition(id) instanceof Partition held
                     && held.piece().oldestRetained() != null) {

@@ -141,6 +141,7 @@ public final class Engine implements Broker {
                 hotWindow,
                 spaceAdmission,
                 catalog,
+                history,
                 store::isBacklogged,
                 backlogReads::isDiskSlow,
                 host,

@@ -60,6 +60,7 @@ final class HoldingsReporter {
                                 damage.getOrDefault(id, List.of())));
             }
         }
+        pieces.keySet().removeIf(PieceIds::isArchive);
         return List.copyOf(pieces.values());
     }
 }

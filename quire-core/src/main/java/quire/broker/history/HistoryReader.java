@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.EpochEnd;
 import quire.broker.Host;
 import quire.model.CommittedBatch;
+import quire.model.ForgottenStretch;
 import quire.model.JournalRow;
 import quire.model.PieceIds;
 import quire.model.SealedPiece;
@@ -26,8 +27,10 @@ import quire.protocol.HistoryMessage.EpochFound;
 import quire.protocol.HistoryMessage.FindEpoch;
 import quire.protocol.HistoryMessage.FindTime;
 import quire.protocol.HistoryMessage.PieceAnswer;
+import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRef;
+import quire.protocol.HistoryMessage.ReadArchive;
 import quire.protocol.HistoryMessage.TimeFound;
 import quire.storage.BatchInfo;
 import quire.storage.Replica;
@@ -83,6 +86,33 @@ public final class HistoryReader {
         CompletableFuture<List<CommittedBatch>> result = new CompletableFuture<>();
         engine.execute(() -> readAhead.read(request, result));
         return result;
+    }
+
+    /** For the engine thread. Some batches of a stretch from an offset on, and none only if none is left. */
+    public CompletableFuture<List<CommittedBatch>> readArchive(
+            String tenant, ForgottenStretch stretch, long offset, int maxBytes, boolean isUrgent) {
+        ForgottenStretch.Archive archive = stretch.archive();
+        List<JournalRow> journals = topology.get().journals();
+        // Lost metadata has taken it away. One that gets its number will be in a higher epoch, and so may answer.
+        if (archive.journal() >= journals.size()) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        var ref = new PieceRef(
+                archive.journal(),
+                journals.get(archive.journal()).lossEpoch(),
+                archive.id(),
+                archive.piece(),
+                stretch.endOffset());
+        LongFunction<PieceQuery> withId =
+                id -> new ReadArchive(id, tenant, ref, offset, stretch.written(), maxBytes, isUrgent);
+        // What was archived lately is mostly still in memory, and a slow disk may be holding up the reader threads.
+        PieceQuery here = withId.apply(0);
+        if (isUrgent
+                && local.answering(here) instanceof Replica replica
+                && PieceLookups.fromMemory(replica, here) instanceof PieceBatches fresh) {
+            return CompletableFuture.completedFuture(fresh.batches());
+        }
+        return client.ask(withId).thenApply(answer -> ((PieceBatches) answer).batches());
     }
 
     /** The piece's first batch that ends after the offset and has a timestamp of at least this. */

@@ -5,9 +5,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import quire.model.Floor;
 import quire.model.JournalRow;
 import quire.partition.Partition;
+import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRef;
+import quire.protocol.HistoryMessage.ReadArchive;
 import quire.storage.Replica;
 
 /** Tells which sealed pieces this node's own replicas may serve. Any thread may ask. */
@@ -21,6 +24,22 @@ public final class LocalPieces {
         Map<Integer, Held> now = new HashMap<>();
         hosted.forEach(row -> now.put(row.id(), new Held(replicas.apply(row.id()), row.lossEpoch())));
         byJournal = now;
+    }
+
+    /** For the engine thread. */
+    @Nullable
+    Replica answering(PieceQuery query) {
+        if (!(query instanceof ReadArchive read)) {
+            return holding(query.piece(), query.offset());
+        }
+        // One that has got so far knows all that is left of the stretch, even if a loss has taken the rest.
+        return byJournal.get(read.piece().journal()) instanceof Held(Replica replica, int lossEpoch)
+                        && lossEpoch == read.piece().lossEpoch()
+                        && !read.written()
+                                .isAbove(new Floor(
+                                        replica.state().epoch(), replica.state().position()))
+                ? replica
+                : null;
     }
 
     /** Null unless a replica here has applied that very seal, and retains the piece from the offset on. */

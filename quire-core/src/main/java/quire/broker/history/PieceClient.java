@@ -14,6 +14,7 @@ import quire.broker.scheduling.FairQueue;
 import quire.model.JournalRow;
 import quire.model.Network;
 import quire.model.OffsetRange;
+import quire.model.PieceIds;
 import quire.model.Ticks;
 import quire.model.Topology;
 import quire.protocol.HistoryMessage.CancelQuery;
@@ -178,7 +179,9 @@ final class PieceClient {
         }
         return tick < slowUntilTick
                 ? List.of()
-                : lost.stream().map(query -> query.piece().pieceId()).toList();
+                : lost.stream()
+                        .map(query -> PieceIds.ownerOf(query.piece().pieceId()))
+                        .toList();
     }
 
     private static boolean isOf(PieceQuery query, PieceBatches read) {

@@ -13,6 +13,7 @@ import quire.protocol.HistoryMessage.PieceAnswer;
 import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRefusal;
+import quire.protocol.HistoryMessage.ReadArchive;
 import quire.protocol.HistoryMessage.ReadPiece;
 import quire.protocol.HistoryMessage.TimeFound;
 import quire.storage.BatchInfo;
@@ -27,6 +28,7 @@ public final class PieceLookups {
         long pieceId = query.piece().pieceId();
         return switch (query) {
             case ReadPiece read -> readFresh(replica, read);
+            case ReadArchive read -> readFresh(replica, read);
             case FindEpoch find ->
                 freshEpochEnd(replica, pieceId, find.epoch()) instanceof EpochEnd end ? found(find, end) : null;
             case FindTime _ -> null;
@@ -38,6 +40,7 @@ public final class PieceLookups {
         long pieceId = query.piece().pieceId();
         return switch (query) {
             case ReadPiece read -> read(replica, read);
+            case ReadArchive read -> read(replica, read);
             case FindEpoch find -> found(find, searchEpochEnd(replica, pieceId, find.epoch()));
             case FindTime find ->
                 found(find, replica.firstBatchWithTimestamp(pieceId, find.offset(), find.timestamp()));
@@ -78,6 +81,30 @@ public final class PieceLookups {
         List<CommittedBatch> batches =
                 replica.read(new OffsetRange(pieceId, offset, read.piece().endOffset()), maxBytes);
         return batches.isEmpty() ? new PieceRefusal(read.id()) : new PieceBatches(read.id(), batches);
+    }
+
+    private static @Nullable PieceAnswer readFresh(Replica replica, ReadArchive read) {
+        OffsetRange left = whatIsLeft(replica, read);
+        if (left.from() >= left.to()) {
+            return new PieceBatches(read.id(), List.of());
+        }
+        List<CommittedBatch> batches = replica.freshBatches(left.partitionId(), left.from(), read.maxBytes()).stream()
+                .filter(batch -> batch.overlaps(left))
+                .toList();
+        return batches.isEmpty() ? null : new PieceBatches(read.id(), batches);
+    }
+
+    private static PieceAnswer read(Replica replica, ReadArchive read) throws IOException {
+        List<CommittedBatch> batches = replica.read(whatIsLeft(replica, read), read.maxBytes());
+        return batches.isEmpty() ? new PieceRefusal(read.id()) : new PieceBatches(read.id(), batches);
+    }
+
+    private static OffsetRange whatIsLeft(Replica replica, ReadArchive read) {
+        long id = read.piece().pieceId();
+        return new OffsetRange(
+                id,
+                Math.max(read.offset(), replica.startOffset(id)),
+                Math.min(read.piece().endOffset(), replica.state().nextOffset(id)));
     }
 
     /** From the start of a stretch's first batch, which usually began in the stretch before, to the stretch's end. */
@@ -134,6 +161,11 @@ public final class PieceLookups {
 
     /** For sharing the disk and the links between tenants. */
     static int costOf(PieceQuery query) {
-        return ReadScheduler.READ_COST + (query instanceof ReadPiece read ? read.maxBytes() : 0);
+        return ReadScheduler.READ_COST
+                + switch (query) {
+                    case ReadPiece read -> read.maxBytes();
+                    case ReadArchive read -> read.maxBytes();
+                    case FindEpoch _, FindTime _ -> 0;
+                };
     }
 }

@@ -12,7 +12,6 @@ import quire.protocol.HistoryMessage.PieceAnswer;
 import quire.protocol.HistoryMessage.PieceBatches;
 import quire.protocol.HistoryMessage.PieceQuery;
 import quire.protocol.HistoryMessage.PieceRefusal;
-import quire.protocol.HistoryMessage.ReadPiece;
 import quire.storage.Replica;
 
 /**
@@ -64,7 +63,7 @@ final class PieceServer {
         if (own.containsKey(query.id())) {
             return;
         }
-        Replica replica = pieces.holding(query.piece(), query.offset());
+        Replica replica = pieces.answering(query);
         if (replica == null || own.size() >= MAX_PER_ASKER) {
             network.send(asker, new PieceRefusal(query.id()));
             return;
@@ -84,7 +83,7 @@ final class PieceServer {
         }
         int cost = PieceLookups.costOf(query);
         ReadScheduler.Read<PieceAnswer> lookup = () -> PieceLookups.fromDisk(job.replica, query);
-        CompletableFuture<PieceAnswer> result = query instanceof ReadPiece read && read.isUrgent()
+        CompletableFuture<PieceAnswer> result = query.isUrgent()
                 ? disk.submitOnCredit(query.tenant(), cost, lookup)
                 : disk.submit(query.tenant(), cost, lookup);
         job.diskRead = result;
@@ -96,7 +95,7 @@ final class PieceServer {
         PieceQuery query = job.query;
         if (jobsOf(job.asker).remove(query.id(), job)) {
             // A search passes silently over whatever was trimmed or dropped under it.
-            boolean stillHeld = pieces.holding(query.piece(), query.offset()) == job.replica;
+            boolean stillHeld = pieces.answering(query) == job.replica;
             network.send(job.asker, stillHeld ? answer : new PieceRefusal(query.id()));
             if (stillHeld && answer instanceof PieceBatches) {
                 network.send(job.asker, new BatchesSent(query.id()));

@@ -129,7 +129,7 @@ public final class HostedJournal {
     }
 
     void onApplied(Entry entry) {
-        retention.schedule().onApplied(entry);
+        retention.onApplied(entry);
         moves.onApplied(entry);
         if (roles.leading() instanceof LeaderRole leading) {
             leading.onApplied(entry);

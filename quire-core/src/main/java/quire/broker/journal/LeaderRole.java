@@ -85,7 +85,9 @@ public final class LeaderRole {
 
     void onApplied(Entry entry) {
         log.proofs().onCommitted(entry.position());
-        if (log.isServing() && entry.payload() instanceof Payload.Batch batch) {
+        if (log.isServing()
+                && entry.payload() instanceof Payload.Batch batch
+                && !PieceIds.isArchive(batch.partitionId())) {
             writes.onApplied(entry, batch);
             committed.add(batch.bytes().length);
             meter.written(batch.partitionId(), InFlightWindow.costOf(batch.bytes()));

@@ -1,5 +1,6 @@
 package quire.broker.replica;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quire.broker.Outcome;
 import quire.model.Payload;
@@ -11,4 +12,13 @@ public interface ControlLog {
 
     /** Completes on the engine thread, once the entry has committed or can't be waited for any longer. */
     CompletableFuture<Outcome> appendControl(Payload payload);
+
+    /** For entries that change archives or forget producers. They count on the committed state, so none may be under way. */
+    void appendArchival(List<Payload> entries);
+
+    /** Whether such an entry is uncommitted, however long that has taken. */
+    boolean isArchiving();
+
+    /** See {@link quire.model.Headroom}. */
+    long headroom();
 }

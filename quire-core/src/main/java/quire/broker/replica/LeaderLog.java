@@ -1,6 +1,7 @@
 package quire.broker.replica;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quire.broker.Outcome;
@@ -34,6 +35,7 @@ public final class LeaderLog implements ControlLog {
     private volatile long headroom = Headroom.AMPLE;
     private boolean serving;
     private boolean over;
+    private long archivalEnd;
 
     /** The committed end plus the confirmed round. Both only rise, so it changes whenever either does. */
     private long progressMark;
@@ -56,6 +58,7 @@ public final class LeaderLog implements ControlLog {
     }
 
     /** As of the last tick. Any thread may call it. */
+    @Override
     public long headroom() {
         return headroom;
     }
@@ -91,6 +94,20 @@ public final class LeaderLog implements ControlLog {
         controlEntries.add(new Waiter(leader.append(payload).position() + 1, result::complete));
         settleSoon.run();
         return result;
+    }
+
+    @Override
+    public void appendArchival(List<Payload> entries) {
+        if (isOpen()) {
+            entries.forEach(leader::append);
+            archivalEnd = replica.end();
+            settleSoon.run();
+        }
+    }
+
+    @Override
+    public boolean isArchiving() {
+        return replica.state().position() < archivalEnd;
     }
 
     /** For an entry without which nothing can commit, so that there is no use in waiting for the log to be open. */

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import quire.model.Catalog;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.Topic;
 import quire.storage.Replica;
 import quire.storage.Store;
@@ -23,12 +24,18 @@ public final class Salvage {
 
     /** Whether an operator could still read all that this node holds of the range, were it dropped now. If not, sees to that. */
     public boolean isSetAsideWhole(int journal, OffsetRange range) {
-        return store.setAside(journal, range, nameOf(range.partitionId()), false);
+        return setAside(journal, range, false);
     }
 
     /** The same for a replica that no other can mend, so that damaged batches have to be left out. It still waits for read errors to pass. */
     public boolean isSetAside(int journal, OffsetRange range) {
-        return store.setAside(journal, range, nameOf(range.partitionId()), true);
+        return setAside(journal, range, true);
+    }
+
+    /** An archive holds no messages. */
+    private boolean setAside(int journal, OffsetRange range, boolean skipsDamage) {
+        return PieceIds.isArchive(range.partitionId())
+                || store.setAside(journal, range, nameOf(range.partitionId()), skipsDamage);
     }
 
     /** The same for the batches among a replica's uncommitted entries, from a position on. */
@@ -36,7 +43,8 @@ public final class Salvage {
         Replica replica = store.replica(journal);
         Map<Long, List<byte[]>> byPiece = new TreeMap<>();
         for (long position = Math.max(from, replica.committedEnd()); position < replica.end(); position++) {
-            if (replica.entry(position).payload() instanceof Payload.Batch(long piece, byte[] bytes)) {
+            if (replica.entry(position).payload() instanceof Payload.Batch(long piece, byte[] bytes)
+                    && !PieceIds.isArchive(piece)) {
                 byPiece.computeIfAbsent(piece, _ -> new ArrayList<>()).add(bytes);
             }
         }

@@ -71,7 +71,7 @@ final class HistoryTrimBatch {
 
     /** Tells the earlier pieces' journals of the committed trims that they haven't confirmed. */
     void free(Partition open) {
-        for (SealedPiece row : open.piece().unfreed()) {
+        for (SealedPiece row : open.unfreedPieces()) {
             unfreed.computeIfAbsent(row.journal(), _ -> new ArrayList<>())
                     .add(new ListedPiece(PieceIds.partitionOf(open.id()), row));
         }

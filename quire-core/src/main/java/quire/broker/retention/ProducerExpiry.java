@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import quire.broker.replica.ControlLog;
 import quire.model.Catalog;
 import quire.model.ClusterState;
+import quire.model.Headroom;
 import quire.model.JournalKind;
 import quire.model.JournalRow;
 import quire.model.NodeInfo;
@@ -14,18 +15,18 @@ import quire.model.PieceIds;
 import quire.model.Route;
 import quire.model.Topic;
 import quire.model.Topology;
+import quire.partition.Archives;
 import quire.partition.Partition;
 import quire.partition.ProducerEviction;
 import quire.partition.ProducerTable;
 import quire.storage.Replica;
 
 /**
- * Has a journal forget the idempotent producers that are stale, and others when there are too many. A forgotten
- * producer may go on from any sequence, at the cost of one retry and perhaps a search of the log.
+ * Has a journal forget the idempotent producers that are stale, and others when there are too many. It archives their rows first.
  */
 public final class ProducerExpiry {
     private static final long STEP_MILLIS = Duration.ofHours(1).toMillis();
-    private static final int MAX_CUTOFFS_PER_ENTRY = 10_000;
+    private static final int MAX_CUTOFFS_PER_ENTRY = 2000;
 
     /** However large the heap: a journal's state must fit in one message to a replica that is catching up. */
     private static final int MAX_PER_JOURNAL = 750_000;
@@ -34,7 +35,10 @@ public final class ProducerExpiry {
     private final Replica replica;
     private final ClusterState cluster;
     private final int maxProducersPerNode;
-    private boolean awaitsCommit;
+
+    /** The log in which no sealed piece has been found to have too many producers, unless one has been sealed since. */
+    private @Nullable ControlLog checkedSeals;
+
     private Topology counted = Topology.EMPTY;
     private int maxProducers = 1;
 
@@ -45,26 +49,43 @@ public final class ProducerExpiry {
         this.maxProducersPerNode = maxProducersPerNode;
     }
 
+    void onSealed() {
+        checkedSeals = null;
+    }
+
     /** @param nowMillis the journal's time */
     public void expire(ControlLog log, long nowMillis) {
-        if (awaitsCommit) {
+        if (log.isArchiving() || replica.state().producers().size() == 0) {
             return;
+        }
+        List<Payload.ProducerCutoff> cutoffs = choose(log, nowMillis);
+        if (!cutoffs.isEmpty()) {
+            log.appendArchival(Archives.toForget(
+                    replica.state(),
+                    cutoffs.subList(0, Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY)),
+                    new Archives.Place(journal, replica.end(), nowMillis),
+                    pieceId -> cluster.catalog().isDeleted(Topic.numberOf(pieceId))));
+        }
+    }
+
+    private List<Payload.ProducerCutoff> choose(ControlLog log, long nowMillis) {
+        if (!log.equals(checkedSeals)) {
+            List<Payload.ProducerCutoff> cutoffs = ProducerEviction.toFitHandoffs(replica.state());
+            if (!cutoffs.isEmpty()) {
+                return cutoffs;
+            }
+            checkedSeals = log;
         }
         ProducerTable producers = replica.state().producers();
-        if (producers.size() == 0) {
-            return;
-        }
         int limit = maxProducersPerJournal(producers.size());
-        long staleBefore = nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS;
-        List<Payload.ProducerCutoff> cutoffs = producers.size() > limit
-                ? ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf)
-                : ProducerEviction.ofSilent(producers, staleBefore);
-        if (!cutoffs.isEmpty()) {
-            awaitsCommit = true;
-            var entry =
-                    new Payload.ExpireProducers(cutoffs.subList(0, Math.min(cutoffs.size(), MAX_CUTOFFS_PER_ENTRY)));
-            log.appendControl(entry).thenRun(() -> awaitsCommit = false);
+        if (producers.size() > limit) {
+            return ProducerEviction.toFit(producers, limit, nowMillis, this::tenantOf);
         }
+        // Their rows can wait for room on the disk. A full journal takes no new producers, so few others need any.
+        return log.headroom() <= Headroom.FULL
+                ? List.of()
+                : ProducerEviction.ofSilent(
+                        producers, nowMillis - nowMillis % STEP_MILLIS - ProducerEviction.LIFETIME_MILLIS);
     }
 
     /** Every leader asks at every tick, and the answer may take a look at all the cluster's journals. */

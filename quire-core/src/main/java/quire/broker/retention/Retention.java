@@ -14,10 +14,13 @@ import quire.broker.replica.LocalJournal;
 import quire.broker.replica.Salvage;
 import quire.broker.retention.LimitCheck.Due;
 import quire.model.Catalog;
+import quire.model.Entry;
 import quire.model.Network;
 import quire.model.OffsetRange;
 import quire.model.Payload;
+import quire.model.PieceIds;
 import quire.model.Topic;
+import quire.partition.Archives;
 import quire.partition.Partition;
 import quire.protocol.TrimMessage;
 import quire.storage.Replica;
@@ -73,6 +76,13 @@ public final class Retention {
         return schedule;
     }
 
+    public void onApplied(Entry entry) {
+        schedule.onApplied(entry);
+        if (entry.payload() instanceof Payload.SealPieces) {
+            producerExpiry.onSealed();
+        }
+    }
+
     /** @param log null unless this node leads */
     public void receive(int from, TrimMessage message, @Nullable ControlLog log) {
         if (log == null || !log.isOpen()) {
@@ -98,10 +108,32 @@ public final class Retention {
 
     private void act(ControlLog log, long now) {
         List<Partition> due = schedule.takeDue(now);
+        if (!due.isEmpty() && !log.isArchiving()) {
+            freeArchives(due, log, now);
+        }
         if (!due.isEmpty() || !replica.earlyTrims().isEmpty()) {
             actOn(due, log, now);
         }
         producerExpiry.expire(log, now);
+    }
+
+    private void freeArchives(List<Partition> due, ControlLog log, long now) {
+        List<Payload.Trim> trims = new ArrayList<>();
+        List<Long> deleted = new ArrayList<>();
+        for (Partition archive : due) {
+            if (!PieceIds.isArchive(archive.id())) {
+                continue;
+            }
+            if (!schedule.isGone(archive)
+                    && Archives.trimOf(replica.state(), archive, now) instanceof Payload.Trim trim) {
+                trims.add(trim);
+            } else {
+                deleted.add(archive.id());
+            }
+        }
+        if (!trims.isEmpty() || !deleted.isEmpty()) {
+            log.appendArchival(List.of(new Payload.Trims(trims), new Payload.DeletePartitions(deleted)));
+        }
     }
 
     private void actOn(List<Partition> due, ControlLog log, long now) {
@@ -109,6 +141,9 @@ public final class Retention {
         List<Long> deleted = new ArrayList<>();
         var earlier = new HistoryTrimBatch(journal);
         for (Partition partition : due) {
+            if (PieceIds.isArchive(partition.id())) {
+                continue;
+            }
             if (!(catalog.topicOfPartition(partition.id()) instanceof Topic topic)) {
                 if (schedule.isGone(partition) && mayDelete(partition)) {
                     deleted.add(partition.id());

@@ -12,6 +12,7 @@ import quire.model.Payload;
 import quire.model.PieceIds;
 import quire.model.SealedPiece;
 import quire.model.Topic;
+import quire.partition.Archives;
 import quire.partition.DueQueue;
 import quire.partition.Partition;
 import quire.replication.JournalClock;
@@ -30,7 +31,7 @@ public final class RetentionSchedule {
     private final JournalClock clock;
     private final Catalog catalog;
 
-    /** All but first pieces. No route names those that are sealed, but a topic's have neighbouring ids. */
+    /** All but first pieces, and all archives. No route names those that are sealed, but a topic's have neighbouring ids. */
     private final LongSortedSet laterPieces = new LongRBTreeSet();
 
     private DueQueue queue = new DueQueue();
@@ -54,7 +55,7 @@ public final class RetentionSchedule {
     }
 
     private void add(Partition partition) {
-        if (partition.piece().number() > 0) {
+        if (partition.piece().number() > 0 || PieceIds.isArchive(partition.id())) {
             laterPieces.add(partition.id());
         }
         dueBy(partition, dueMillis(partition));
@@ -62,6 +63,7 @@ public final class RetentionSchedule {
 
     public void onApplied(Entry entry) {
         switch (entry.payload()) {
+            case Payload.Batch(long id, byte[] _) when PieceIds.isArchive(id) -> onOpened(id);
             case Payload.Batch batch -> {
                 if (replica.state().partition(batch.partitionId()) instanceof Partition grown) {
                     dueBy(grown, trimDueMillis(grown));
@@ -72,12 +74,18 @@ public final class RetentionSchedule {
             case Payload.OpenPartitions(var ids) -> ids.forEach(this::onOpened);
             case Payload.ContinuePieces(var handoffs) ->
                 handoffs.forEach(handoff -> onOpened(handoff.route().pieceId()));
-            case Payload.DeletePartitions(var ids) -> ids.forEach(id -> laterPieces.remove((long) id));
+            case Payload.DeletePartitions(var ids) -> ids.forEach(this::onDeleted);
             default -> {}
         }
     }
 
+    private void onDeleted(long id) {
+        laterPieces.remove(id);
+        reconsider(PieceIds.archiveOf(id));
+    }
+
     private void onTrimmed(long pieceId) {
+        reconsider(PieceIds.archiveOf(pieceId));
         if (replica.state().partition(pieceId) instanceof Partition partition && hasUnfreed(partition)) {
             queue.dueBy(partition, 0);
         }
@@ -96,11 +104,14 @@ public final class RetentionSchedule {
         }
     }
 
-    /** The same for all the pieces here that aren't their partitions' first, and have this one of a topic's numbers. */
+    /** The same for all the pieces here that aren't their partitions' first, and the archives, that have this one of a topic's numbers. */
     public void reconsiderLaterPieces(long topicNumber) {
         if (!laterPieces.isEmpty()) {
+            long lowest = PieceIds.lowestOf(topicNumber);
+            long end = PieceIds.lowestOf(topicNumber + 1);
+            laterPieces.subSet(lowest, end).forEach((long id) -> reconsider(id));
             laterPieces
-                    .subSet(PieceIds.lowestOf(topicNumber), PieceIds.lowestOf(topicNumber + 1))
+                    .subSet(PieceIds.archiveOf(lowest), PieceIds.archiveOf(end))
                     .forEach((long id) -> reconsider(id));
         }
     }
@@ -112,11 +123,18 @@ public final class RetentionSchedule {
     }
 
     private long dueMillis(Partition partition) {
+        return dueMillis(partition, clock.nowMillis());
+    }
+
+    private long dueMillis(Partition partition, long nowMillis) {
+        if (PieceIds.isArchive(partition.id()) && catalog.topicOfPartition(PieceIds.ownerOf(partition.id())) != null) {
+            return Archives.dueMillis(replica.state(), partition, nowMillis);
+        }
         return hasUnfreed(partition) ? 0 : trimDueMillis(partition);
     }
 
     private static boolean hasUnfreed(Partition partition) {
-        return !partition.piece().sealed() && !partition.piece().unfreed().isEmpty();
+        return !partition.piece().sealed() && !partition.unfreedPieces().isEmpty();
     }
 
     /** A little after the limit is passed, so that a busy partition is trimmed in steps and not batch by batch. */
@@ -142,7 +160,7 @@ public final class RetentionSchedule {
 
     /** A replica may get a partition's batches before the metadata that tells of the partition. */
     boolean isGone(Partition partition) {
-        return catalog.topicOfPartition(partition.id()) == null
+        return catalog.topicOfPartition(PieceIds.ownerOf(partition.id())) == null
                 && Topic.numberOf(partition.id()) < catalog.nextTopicNumber();
     }
 
@@ -154,7 +172,7 @@ public final class RetentionSchedule {
             if (replica.state().partition(partition.id()) != partition) {
                 continue;
             }
-            long dueMillis = dueMillis(partition);
+            long dueMillis = dueMillis(partition, now);
             if (dueMillis <= now) {
                 due.add(partition);
             } else {

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quire.broker.Outcome;
 import quire.simulator.Attempt;
 import quire.simulator.Attempt.Content;
@@ -67,7 +66,7 @@ class EvictedProducerTest {
         pushOut();
         cluster.await(orders.trimVia(orders.leader(), 2));
 
-        assertThat(orders.produce(batch(0)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
     }
 
     @Test
@@ -80,7 +79,7 @@ class EvictedProducerTest {
         pushOut(100);
         cluster.await(orders.trimVia(orders.leader(), first + 2));
 
-        assertThat(orders.produce(batch(0)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isEqualTo(first);
     }
 
     @Test
@@ -90,7 +89,7 @@ class EvictedProducerTest {
         assertThat(orders.produce(batch(2)).awaitAcknowledged()).isEqualTo(2);
         cluster.await(orders.trimVia(orders.leader(), 53));
 
-        assertThat(orders.produce(batch(0)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
     }
 
     @Test
@@ -104,13 +103,12 @@ class EvictedProducerTest {
     }
 
     @Test
-    @ExpectedToFail("With its row and all its messages gone, nothing tells its retry from a new batch")
     void aRetryIsNoDuplicateThoughAllItsProducersMessagesAreDeleted() {
         write(0, 1);
         pushOut();
         cluster.await(orders.trimVia(orders.leader(), 1));
 
-        orders.produce(batch(0)).awaitOutcome();
+        assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
 
         assertThat(orders.consumeAll()).doesNotContain("paid");
     }
@@ -132,12 +130,12 @@ class EvictedProducerTest {
         cluster.healAndSettle();
         orders.moveTo((orders.journal() + 1) % 3);
 
-        assertThat(orders.produce(batch(1)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+        assertThat(orders.produce(batch(1)).awaitAcknowledged()).isEqualTo(1);
         assertThat(orders.produce(batch(2)).awaitAcknowledged()).isEqualTo(2);
         assertThat(orders.produceTwice(batch(3)).awaitAcknowledged()).isEqualTo(3);
     }
 
-    /** The twin of that story: what the journal keeps can't tell them apart, so refusing there would refuse here. */
+    /** Only an archive tells this from the retry of a deleted batch. */
     @Test
     void aBatchThatWasNeverStoredGoesInThoughItsNeighboursMessagesAreDeleted() {
         SimulatedNode follower = orders.replicas().stream()
@@ -170,15 +168,14 @@ class EvictedProducerTest {
     }
 
     @Test
-    @ExpectedToFail("Its stretch knows only the shortest run of those that had come back")
     void aDeletedBatchIsConfirmedThoughItsStretchHasAShorterRun() {
-        startAgainAtFiveBesideALongRun();
+        long first = startAgainAtFiveBesideALongRun();
 
-        assertThat(orders.produce(batch(5)).awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
+        assertThat(orders.produce(batch(5)).awaitAcknowledged()).isEqualTo(first);
     }
 
     /** Producer 25 writes 5 and 6 but never 4, is pushed out with a longer run and a shorter one, and 5 is deleted. */
-    private void startAgainAtFiveBesideALongRun() {
+    private long startAgainAtFiveBesideALongRun() {
         orders.produce(Content.idempotent("back", 3, 0)).awaitAcknowledged();
         pushOut();
         orders.produce(new Content("long", 9, 27, 0)).awaitAcknowledged();
@@ -189,6 +186,7 @@ class EvictedProducerTest {
         orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
         pushOut(100);
         cluster.await(orders.trimVia(orders.leader(), first + 1));
+        return first;
     }
 
     @Test
@@ -226,21 +224,21 @@ class EvictedProducerTest {
         int elsewhere = wide.createPartitionOn(
                         "shop.other", Map.of(), wide.nodes().subList(0, 3))
                 .journal();
-        for (int producer = 0; producer < 100; producer++) {
-            moved.produce(Content.idempotent("hello", producer * 31 % 100, 0)).awaitAcknowledged();
+        for (int sequence = 0; sequence < 100; sequence++) {
+            moved.produce(batch(sequence)).awaitAcknowledged();
         }
         wide.runFor(ofSeconds(1));
         moved.moveTo(elsewhere);
         holders.forEach(SimulatedNode::restart);
         wide.healAndSettle();
         holders.forEach(holder -> holder.slowDisk(ofSeconds(1000)));
-        Attempt next = moved.produce(Content.idempotent("next", 62, 1));
+        Attempt next = moved.produce(batch(62));
         wide.runFor(ofMillis(500));
         assertThat(next.isAnswered()).isFalse();
 
         wide.await(moved.trimVia(moved.leader(), 100));
 
-        assertThat(next.awaitOutcome()).isNotEqualTo(Outcome.TIMED_OUT);
+        assertThat(next.awaitOutcome()).isEqualTo(Outcome.ALREADY_STORED);
     }
 
     @Test
@@ -342,8 +340,6 @@ class EvictedProducerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "It stamps a retry afresh, and a search of so much of the log would hold up every producer that comes back")
     void aLateRetryOfKafkajsIsNoDuplicateOnABusyPartition() {
         write(0, 1);
         for (int producer = 100; producer < 140; producer++) {
@@ -355,7 +351,6 @@ class EvictedProducerTest {
     }
 
     @Test
-    @ExpectedToFail("The search ends 16 MiB after the first message that is as young")
     void aLateRetryIsFoundThoughManyYoungerMessagesLieBeforeItsOriginal() {
         int mebibytes = 18;
         SimulatedNode follower = orders.replicas().stream()
