@@ -89,7 +89,7 @@ final class LossPreview {
         }
         List<String> clauses = fate.clauses();
         if (isWrittenThere) {
-            clauses.add("LOSES whatever it had from offset " + fate.end() + " on");
+            clauses.add(fate.lossOfTheRest());
         }
         clauses.addAll(LossSurvey.setAsideBy(others));
         return clauses;

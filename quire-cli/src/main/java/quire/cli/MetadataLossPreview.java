@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import quire.broker.Holdings.Holding;
 import quire.cli.ControllerCommand.Voter;
 import quire.http.ApiClient;
 import quire.http.CatalogReport;
@@ -136,10 +137,19 @@ final class MetadataLossPreview {
         List<LossSurvey.Copy> givenUp =
                 survey.copiesOf(id).stream().filter(this::isGivenUp).toList();
         List<String> setAside = LossSurvey.setAsideBy(givenUp);
+        List<Holding> survivors = survey.piecesOf(id, copy -> !isGivenUp(copy));
+        var fate = PartitionFate.of(survivors);
         if (setAside.isEmpty()) {
-            return Optional.empty();
+            // The nodes' disks may be of different ages, so pieces can be missing from journals that are kept, too.
+            boolean lacksEnd = lacksOpenPiece(survivors);
+            List<String> clauses = fate.clauses();
+            if (lacksEnd) {
+                clauses.add(fate.lossOfTheRest());
+            }
+            return lacksEnd || !fate.givenUp().isEmpty()
+                    ? Optional.of(name + ": " + String.join("; ", clauses) + ".")
+                    : Optional.empty();
         }
-        var fate = PartitionFate.of(survey.piecesOf(id, copy -> !isGivenUp(copy)));
         boolean isForgotten = givenUp.stream().anyMatch(copy -> copy.piece().journal() >= kept.journals());
         return Optional.of("%s was written in a %s journal: %s; %s."
                 .formatted(
@@ -147,6 +157,14 @@ final class MetadataLossPreview {
                         isForgotten ? "forgotten" : "forked",
                         String.join("; ", fate.clauses()),
                         String.join("; ", setAside)));
+    }
+
+    /** Whether the partition went on in a piece that nobody holds. */
+    private static boolean lacksOpenPiece(List<Holding> pieces) {
+        return pieces.stream()
+                .max(Comparator.comparingLong(Holding::endOffset).thenComparingLong(Holding::partitionStart))
+                .filter(last -> last.partitionStart() < 0)
+                .isPresent();
     }
 
     /** Two forks may hold different messages under the same offsets and epochs. */

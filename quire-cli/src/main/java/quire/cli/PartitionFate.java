@@ -65,6 +65,11 @@ record PartitionFate(long start, long end, List<String> givenUp) {
         return to == from + 1 ? "offset " + from : "offsets " + from + " to " + (to - 1);
     }
 
+    /** For a partition that may have got further than any survivor shows. */
+    String lossOfTheRest() {
+        return "LOSES whatever it had from offset " + end + " on";
+    }
+
     List<String> clauses() {
         List<String> clauses = new ArrayList<>(givenUp);
         clauses.add(start < end ? "keeps " + offsets(start, end) : "keeps no message");

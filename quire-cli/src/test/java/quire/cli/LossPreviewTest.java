@@ -145,6 +145,40 @@ class LossPreviewTest {
                 .doesNotContain("whole");
     }
 
+    /** The machines' backups were some seconds apart, and the partition was written and moved between them. */
+    @Test
+    void andAHoleBetweenPiecesInJournalsThatAreAllKept() {
+        var before = List.of(open(6, 0, 0, 100));
+        var after = List.of(new Holding(7, 0, 0, 200, 300, 2, List.of()));
+
+        assertThat(metadataPreview(Map.of(1, before, 4, after)))
+                .contains("orders-0: SETS ASIDE offsets 0 to 99; LOSES offsets 100 to 199; keeps offsets 200 to 299.");
+    }
+
+    @Test
+    void andAPartitionWhoseLastPieceNobodyHolds() {
+        var sealed = List.of(new Holding(6, 0, -1, 0, 200, 1, List.of()));
+
+        assertThat(metadataPreview(Map.of(1, List.of(open(6, 0, 0, 100)), 2, sealed)))
+                .contains("orders-0: keeps offsets 0 to 199; LOSES whatever it had from offset 200 on.");
+    }
+
+    @Test
+    void butNoPartitionWhosePiecesJoinUp() {
+        var sealed = List.of(new Holding(6, 0, -1, 0, 200, 1, List.of()));
+        var after = List.of(new Holding(7, 0, 0, 200, 200, 2, List.of()));
+
+        assertThat(metadataPreview(Map.of(1, List.of(open(6, 0, 0, 100)), 2, sealed, 4, after)))
+                .doesNotContain("orders");
+    }
+
+    private static String metadataPreview(Map<Integer, List<Holding>> held) {
+        var topics = List.of(topic("orders", new CatalogReport.Partition(0, 6)));
+        return new MetadataLossPreview(
+                        new CatalogReport(new Bookmark(0, 1, 10), Map.of(), 8, topics, List.of(), List.of()))
+                .describe(survey(held));
+    }
+
     private static Holding open(int journal, long partitionId, long start, long end) {
         return new Holding(journal, partitionId, start, start, end, 1, List.of());
     }

@@ -48,12 +48,14 @@ final class HoldingsReporter {
         for (long position = replica.committedEnd(); position < replica.end(); position++) {
             if (replica.entry(position).payload() instanceof Payload.Batch(long id, byte[] bytes)) {
                 Holding before = pieces.get(id);
+                // A new piece knows of no earlier ones until it is committed, but nothing comes before offset 0.
+                long startOfNew = Batches.baseOffset(bytes) == 0 ? 0 : -1;
                 pieces.put(
                         id,
                         new Holding(
                                 journal,
                                 PieceIds.partitionOf(id),
-                                before == null ? -1 : before.partitionStart(),
+                                before == null ? startOfNew : before.partitionStart(),
                                 before == null ? Batches.baseOffset(bytes) : before.startOffset(),
                                 Batches.baseOffset(bytes) + Batches.recordCount(bytes),
                                 Batches.leaderEpoch(bytes),
