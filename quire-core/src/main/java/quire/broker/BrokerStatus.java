@@ -51,7 +51,8 @@ public record BrokerStatus(
      * @param lagEntries on a leader, how far its slowest follower is behind
      * @param partitions those that have ever been written to, and their archives of forgotten producers
      * @param bytesPerSecond on a leader, the batches that it has committed in the last few seconds
-     * @param retainedBytes the size of the batches that its partitions retain
+     * @param retainedBytes the size of the batches that its partitions retain, and of uncommitted ones while the journal lacks a
+     *     leader or a second copy
      */
     public record ReplicaStatus(
             int journal,

@@ -8,6 +8,7 @@ import quire.broker.catchup.ReplicaRepair;
 import quire.broker.replica.LocalJournal;
 import quire.model.Floor;
 import quire.model.Headroom;
+import quire.model.Payload;
 
 /** Says for operators what one replica is doing, and what its journal waits for. */
 final class ReplicaStatusReporter {
@@ -33,10 +34,24 @@ final class ReplicaStatusReporter {
                 journal.replica().state().partitionCount(),
                 journal.replica().state().producers().size(),
                 leading == null ? 0 : leading.committedBytesPerSecond(),
-                journal.replica().retainedBytes(),
+                journal.replica().retainedBytes() + undecidedBytes(),
                 repair.damage(),
                 waitingFor(leading),
                 reach());
+    }
+
+    /** While nothing can be committed, a restarted replica can't tell that its last batches were acknowledged. */
+    private long undecidedBytes() {
+        if (journal.row().hasLeader() && !journal.replicaSet().isShortOfCopies()) {
+            return 0;
+        }
+        long total = 0;
+        for (long position = journal.replica().committedEnd(); position < journal.replica().end(); position++) {
+            if (journal.replica().entry(position).payload() instanceof Payload.Batch batch) {
+                total += batch.bytes().length;
+            }
+        }
+        return total;
     }
 
     private Reach reach() {
