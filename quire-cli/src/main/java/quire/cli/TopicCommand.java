@@ -9,9 +9,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.AlterConfigsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.jspecify.annotations.Nullable;
@@ -129,19 +131,36 @@ final class TopicCommand {
             if (changes.isEmpty() && partitions == null) {
                 throw new CommandFailure(CommandFailure.MISUSED, "give --partitions, --set or --unset");
             }
-            if (!changes.isEmpty()) {
-                var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-                await(
-                        topic,
-                        admin.incrementalAlterConfigs(Map.of(resource, changes)).all());
-            }
-            if (partitions != null) {
-                await(
-                        topic,
-                        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitions)))
-                                .all());
+            if (partitions == null) {
+                configure(admin, changes, false);
+            } else {
+                grow(admin, partitions, changes);
             }
             output.print(Map.of("topic", topic, "altered", true), () -> "Altered " + topic + ".");
+        }
+
+        /** No one request does both. Settings can be checked in full beforehand, and may delete messages, so they come last. */
+        private void grow(Admin admin, int total, List<AlterConfigOp> changes) throws InterruptedException {
+            configure(admin, changes, true);
+            await(topic, admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(total))).all());
+            try {
+                configure(admin, changes, false);
+            } catch (KafkaException e) {
+                CommandFailure failure = KafkaClients.explain(e);
+                throw new CommandFailure(
+                        failure.exitCode(),
+                        "%s now has %d partitions, but its settings may not have changed: %s"
+                                .formatted(topic, total, failure.getMessage()));
+            }
+        }
+
+        private void configure(Admin admin, List<AlterConfigOp> changes, boolean validateOnly)
+                throws InterruptedException {
+            if (!changes.isEmpty()) {
+                var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+                var options = new AlterConfigsOptions().validateOnly(validateOnly);
+                await(topic, admin.incrementalAlterConfigs(Map.of(resource, changes), options).all());
+            }
         }
     }
 

@@ -59,6 +59,21 @@ class TopicCommandsTest {
     }
 
     @Test
+    void aRefusedAlterationChangesNothing() throws IOException {
+        CLUSTER.createTopic("acme.kept", 2);
+        JsonNode settings = json("topic", "describe", "acme.kept").get("settings");
+
+        Result fewer = CLUSTER.quire("topic", "alter", "acme.kept", "--set", "retention.ms=1000", "--partitions", "1");
+        Result wrong = CLUSTER.quire("topic", "alter", "acme.kept", "--set", "retention.ms=soon", "--partitions", "3");
+
+        assertThat(fewer.exitCode()).isEqualTo(1);
+        assertThat(wrong.exitCode()).isEqualTo(1);
+        JsonNode after = json("topic", "describe", "acme.kept");
+        assertThat(after.get("settings")).isEqualTo(settings);
+        assertThat(after.get("partitions")).hasSize(2);
+    }
+
+    @Test
     void aPartitionIsMovedAndItsPiecesAreShown() throws IOException {
         CLUSTER.createTopic("acme.moved", 2);
         CLUSTER.quireWithInput("one\ntwo\n", "produce", "acme.moved", "--partition", "1")
