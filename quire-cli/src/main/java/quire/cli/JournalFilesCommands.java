@@ -3,6 +3,8 @@ package quire.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -89,11 +91,16 @@ final class JournalFilesCommands {
                         journal.partitions(),
                         journal.retainedBytes());
             }
-            String findings = verdict.problems().isEmpty()
-                    ? "All is sound."
-                    : "Start the node to mend these from other replicas:\n  " + String.join("\n  ", verdict.problems());
+            List<String> findings = new ArrayList<>();
+            if (!verdict.problems().isEmpty()) {
+                findings.add("Start the node to mend these:\n  " + String.join("\n  ", verdict.problems()));
+            }
+            if (!verdict.damagedTables().isEmpty()) {
+                findings.add("These tables of contents are damaged. The node makes them again when it needs them:\n  "
+                        + String.join("\n  ", verdict.damagedTables()));
+            }
             return "%s%n%nChecked %d bytes of node %d. %s"
-                    .formatted(table, verdict.checkedBytes(), verdict.nodeId(), findings);
+                    .formatted(table, verdict.checkedBytes(), verdict.nodeId(), findings.isEmpty() ? "All is sound." : String.join("\n", findings));
         }
     }
 }

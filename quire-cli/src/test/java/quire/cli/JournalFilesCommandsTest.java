@@ -7,13 +7,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quire.model.Entry;
 import quire.model.Payload;
 import quire.storage.Store;
@@ -62,6 +66,30 @@ class JournalFilesCommandsTest {
         }
 
         assertThat(run("verify", 1)).contains(".log is damaged from byte");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, flip", "b, flip", "a, cut", "b, cut", "a, remove", "b, remove"})
+    void verifyFindsHarmToEitherCopyOfTheCheckpoint(String copy, String harm) throws IOException {
+        String name;
+        try (Disk disk = FileDisk.at(data.resolve("store"))) {
+            name = disk.list().keySet().stream()
+                    .filter(each -> each.endsWith("-" + copy + ".checkpoint"))
+                    .findFirst()
+                    .orElseThrow();
+        }
+        Path file = data.resolve("store").resolve(name);
+        byte[] bytes = Files.readAllBytes(file);
+        switch (harm) {
+            case "flip" -> {
+                bytes[bytes.length - 1] ^= 1;
+                Files.write(file, bytes);
+            }
+            case "cut" -> Files.write(file, Arrays.copyOf(bytes, bytes.length - 1));
+            default -> Files.delete(file);
+        }
+
+        assertThat(run("verify", 1)).contains(name);
     }
 
     private String run(String command, int expectedExitCode) {

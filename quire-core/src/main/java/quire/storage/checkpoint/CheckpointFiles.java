@@ -118,6 +118,28 @@ public final class CheckpointFiles {
         return first == null || second != null && second.length > first.length ? second : first;
     }
 
+    /** What is wrong with either file of the pair that has this one. */
+    static List<String> verifyPair(Disk disk, String member, SortedMap<String, Long> listing) throws IOException {
+        List<String> problems = new ArrayList<>();
+        for (String copy : List.of("a", "b")) {
+            String name = nameOf(member.substring(0, 16), copy);
+            long length = listing.getOrDefault(name, 0L);
+            if (length == 0) {
+                problems.add(name + " is missing");
+                continue;
+            }
+            long soundBytes = FrameCheck.soundBytes(disk, name, length);
+            if (soundBytes < length) {
+                problems.add(name + " is damaged or unfinished from byte " + soundBytes);
+            }
+        }
+        return problems;
+    }
+
+    private static String nameOf(String stem, String copy) {
+        return stem + "-" + copy + ".checkpoint";
+    }
+
     /** A sequence number that no file's name has. */
     static long unusedSequence(SortedMap<String, Long> listing) {
         return listing.keySet().stream()
@@ -315,7 +337,7 @@ public final class CheckpointFiles {
         }
         String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
         List<String> targets =
-                copies.stream().map(copy -> stem + "-" + copy + ".checkpoint").toList();
+                copies.stream().map(copy -> nameOf(stem, copy)).toList();
         try {
             for (String name : targets) {
                 disk.create(name);

@@ -291,6 +291,11 @@ public final class DiskRecovery {
         return losses;
     }
 
+    /** Reads both copies of the checkpoint in full, which recovery itself need not. Returns what is wrong with them. */
+    public List<String> verifyCheckpoint() throws IOException {
+        return newest == null ? List.of() : CheckpointFiles.verifyPair(disk, newest.source(), listing);
+    }
+
     public long replayedBytes() {
         return replayedTo - checkpoint.logAddress();
     }

@@ -21,6 +21,7 @@ import quire.storage.log.DataFile;
 import quire.storage.log.LogRecord;
 import quire.storage.log.LogRecordScanner;
 import quire.storage.log.StoreIdentity;
+import quire.storage.log.TablesOfContents;
 import quire.storage.replica.JournalTail;
 import quire.storage.replica.ReplicaContents;
 import quire.storage.replica.ReplicaRegistry;
@@ -45,9 +46,12 @@ public final class StoreInspector {
         }
     }
 
-    /** @param problems empty if all is sound; a torn write at the end of the log is no problem */
+    /**
+     * @param problems empty if there is nothing to mend; a torn write at the end of the log is no problem
+     * @param damagedTables tables of contents, which a node makes again from their data files only once it needs them
+     */
     public record Verdict(
-            int nodeId, long clusterId, List<Journal> journals, long checkedBytes, List<String> problems) {}
+            int nodeId, long clusterId, List<Journal> journals, long checkedBytes, List<String> problems, List<String> damagedTables) {}
 
     private final Disk disk;
     private final DiskRecovery recovery;
@@ -109,11 +113,15 @@ public final class StoreInspector {
                         replica != null && replica.retains(batch));
     }
 
-    /** Checks every checksum in the data files and the index, and that the index leaves no retained offset out. */
+    /** Checks every checksum in the checkpoint, the data files, their tables and the index, and that the index leaves no retained offset out. */
     public Verdict verify() throws IOException {
         List<String> problems = new ArrayList<>(recovery.losses());
+        problems.addAll(recovery.verifyCheckpoint());
+        recovery.forgetDoubtfulTables();
+        List<String> damagedTables = new ArrayList<>();
         for (DataFile file : recovery.files().all()) {
             verify(file, problems);
+            verifyTable(TablesOfContents.nameFor(file), damagedTables);
         }
         verifyIndex(problems);
         List<Journal> journals = recovery.tails().stream()
@@ -126,7 +134,8 @@ public final class StoreInspector {
                 identity.clusterId(),
                 journals,
                 recovery.files().bytes(),
-                problems);
+                problems,
+                damagedTables);
     }
 
     private void verify(DataFile file, List<String> problems) throws IOException {
@@ -139,6 +148,20 @@ public final class StoreInspector {
                         .formatted(file, address - file.address(), validFrom - file.address()));
             }
             address = record == null ? file.end() : record.end();
+        }
+    }
+
+    /** A file need not have one yet. */
+    private void verifyTable(String name, List<String> damaged) throws IOException {
+        if (recovery.listing().get(name) instanceof Long length) {
+            try {
+                IndexCursor entries = new RunReader(disk, new StoreCounters(), 0).scan(new IndexRun(name, length));
+                while (entries.next() != null) {
+                    // Reading checks it.
+                }
+            } catch (DamagedRunException _) {
+                damaged.add(name);
+            }
         }
     }
 

@@ -85,6 +85,17 @@ class DamageTest {
     }
 
     @Test
+    void anInspectionNamesADamagedTableOfContents() throws IOException {
+        produce(90);
+        assertThat(new StoreInspector(workload.disk()).verify().damagedTables()).isEmpty();
+
+        String table = workload.files(".contents").getFirst();
+        workload.disk().flipBit(table, 10);
+
+        assertThat(new StoreInspector(workload.disk()).verify().damagedTables()).containsExactly(table);
+    }
+
+    @Test
     void theScrubFindsDamageThatNobodyReads() throws IOException {
         produce(90);
         workload.disk().flipBit(workload.files(".log").get(1), 3000);
