@@ -156,6 +156,11 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [Replicas that have parted ways are always noticed](replicas-that-parted.md)
 - [After a clean stop of all nodes, no journal waits for one that stays down](cold-start-after-a-clean-stop.md)
 - [a-preview-without-the-forks](a-preview-without-the-forks.md): `controller accept-loss` didn't list what forked journals would give up
+- [a-preview-without-the-holes](a-preview-without-the-holes.md): lost metadata was accepted with nothing shown at stake, and a moved partition lost its start
+- [a-waiting-journal-of-no-size](a-waiting-journal-of-no-size.md): the preview of a loss showed 0B for a log that held messages
+- [a-refused-alteration-half-applied](a-refused-alteration-half-applied.md): `topic alter` failed, and had shortened the retention
+- [a-damaged-checkpoint-called-sound](a-damaged-checkpoint-called-sound.md): `journal verify` read only the copy that recovery needs
+- [set-aside-messages-without-headers](set-aside-messages-without-headers.md): `journal given-up` could not give a message back whole
 - [A replica that an accepted loss gives up is set aside](given-up-replicas-are-set-aside.md)
 - [Partly open: consumers without epochs skip messages after an accepted loss](consumers-without-epochs-after-a-loss.md)
 - [Two old disks wait for the third replica](old-disks-wait.md)

@@ -9,7 +9,9 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
@@ -32,7 +34,11 @@ final class GivenUpCommand implements Callable<Integer> {
             long offset,
             long timestamp,
             @Nullable String keyBase64,
-            @Nullable String valueBase64) {}
+            @Nullable String valueBase64,
+            List<Header> headers) {}
+
+    /** A key may come more than once. */
+    record Header(String key, @Nullable String valueBase64) {}
 
     @Parameters(paramLabel = "FILE", description = "A given-up-... file in a node's store.")
     Path file;
@@ -93,7 +99,10 @@ final class GivenUpCommand implements Callable<Integer> {
                         message.offset(),
                         message.timestamp(),
                         base64(message.key()),
-                        base64(message.value())),
+                        base64(message.value()),
+                        Arrays.stream(message.headers())
+                                .map(header -> new Header(header.key(), base64(Utils.wrapNullable(header.value()))))
+                                .toList()),
                 () -> partition + " " + message.offset() + " "
                         + (message.hasValue() ? Utils.utf8(message.value()) : ""));
     }

@@ -100,7 +100,11 @@ final class JournalFilesCommands {
                         + String.join("\n  ", verdict.damagedTables()));
             }
             return "%s%n%nChecked %d bytes of node %d. %s"
-                    .formatted(table, verdict.checkedBytes(), verdict.nodeId(), findings.isEmpty() ? "All is sound." : String.join("\n", findings));
+                    .formatted(
+                            table,
+                            verdict.checkedBytes(),
+                            verdict.nodeId(),
+                            findings.isEmpty() ? "All is sound." : String.join("\n", findings));
         }
     }
 }

@@ -142,7 +142,10 @@ final class TopicCommand {
         /** No one request does both. Settings can be checked in full beforehand, and may delete messages, so they come last. */
         private void grow(Admin admin, int total, List<AlterConfigOp> changes) throws InterruptedException {
             configure(admin, changes, true);
-            await(topic, admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(total))).all());
+            await(
+                    topic,
+                    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(total)))
+                            .all());
             try {
                 configure(admin, changes, false);
             } catch (KafkaException e) {
@@ -159,7 +162,10 @@ final class TopicCommand {
             if (!changes.isEmpty()) {
                 var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
                 var options = new AlterConfigsOptions().validateOnly(validateOnly);
-                await(topic, admin.incrementalAlterConfigs(Map.of(resource, changes), options).all());
+                await(
+                        topic,
+                        admin.incrementalAlterConfigs(Map.of(resource, changes), options)
+                                .all());
             }
         }
     }

@@ -3,6 +3,7 @@ package quire.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -12,7 +13,10 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -52,8 +56,9 @@ class GivenUpCommandTest {
     }
 
     private static Entry entry(long offset, String text) {
+        Header[] headers = {new RecordHeader("via", new byte[] {-1}), new RecordHeader("via", null)};
         var records = MemoryRecords.withRecords(
-                offset, Compression.gzip().build(), 3, new SimpleRecord(text.getBytes(UTF_8)));
+                offset, Compression.gzip().build(), 3, new SimpleRecord(7, null, text.getBytes(UTF_8), headers));
         return new Entry(offset, 3, 1000, new Payload.Batch(9, Utils.toArray(records.buffer())));
     }
 
@@ -67,6 +72,16 @@ class GivenUpCommandTest {
     }
 
     @Test
+    void asJsonTheyAreWhole() throws IOException {
+        var json = new ObjectMapper();
+
+        assertThat(json.readTree(run(0, "--json").lines().findFirst().orElseThrow()))
+                .isEqualTo(json.readTree("""
+                {"partition": "acme.orders-3", "offset": 0, "timestamp": 7, "keyBase64": null, "valueBase64": "cGFpZA==",
+                 "headers": [{"key": "via", "valueBase64": "/w=="}, {"key": "via", "valueBase64": null}]}"""));
+    }
+
+    @Test
     void itFailsAtDamage() throws IOException {
         byte[] whole = Files.readAllBytes(file());
         Files.write(file(), Arrays.copyOf(whole, whole.length - 1));
@@ -74,13 +89,14 @@ class GivenUpCommandTest {
         assertThat(run(1).lines()).containsExactly("acme.orders-3 0 paid");
     }
 
-    private String run(int expectedExitCode) {
+    private String run(int expectedExitCode, String... options) {
+        String[] args = Stream.concat(Stream.of("journal", "given-up", file().toString()), Stream.of(options))
+                .toArray(String[]::new);
         PrintStream original = System.out;
         var printed = new ByteArrayOutputStream();
         System.setOut(new PrintStream(printed, true, UTF_8));
         try {
-            assertThat(Quire.commandLine().execute("journal", "given-up", file().toString()))
-                    .isEqualTo(expectedExitCode);
+            assertThat(Quire.commandLine().execute(args)).isEqualTo(expectedExitCode);
         } finally {
             System.setOut(original);
         }

@@ -46,7 +46,9 @@ final class ReplicaStatusReporter {
             return 0;
         }
         long total = 0;
-        for (long position = journal.replica().committedEnd(); position < journal.replica().end(); position++) {
+        for (long position = journal.replica().committedEnd();
+                position < journal.replica().end();
+                position++) {
             if (journal.replica().entry(position).payload() instanceof Payload.Batch batch) {
                 total += batch.bytes().length;
             }

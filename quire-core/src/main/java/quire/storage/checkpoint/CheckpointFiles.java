@@ -336,8 +336,7 @@ public final class CheckpointFiles {
             return false;
         }
         String stem = HexFormat.of().toHexDigits(checkpoint.sequence());
-        List<String> targets =
-                copies.stream().map(copy -> nameOf(stem, copy)).toList();
+        List<String> targets = copies.stream().map(copy -> nameOf(stem, copy)).toList();
         try {
             for (String name : targets) {
                 disk.create(name);

@@ -51,7 +51,12 @@ public final class StoreInspector {
      * @param damagedTables tables of contents, which a node makes again from their data files only once it needs them
      */
     public record Verdict(
-            int nodeId, long clusterId, List<Journal> journals, long checkedBytes, List<String> problems, List<String> damagedTables) {}
+            int nodeId,
+            long clusterId,
+            List<Journal> journals,
+            long checkedBytes,
+            List<String> problems,
+            List<String> damagedTables) {}
 
     private final Disk disk;
     private final DiskRecovery recovery;
