@@ -7,6 +7,8 @@ A change cleared it, and the trim that was under way set it again.
 
 **Fix.** A trim carries the limit that it applied, and the partition keeps that. A lower one makes it due, in whichever order a replica hears of the two.
 
+**Found by a tester of the fix.** A trim written by the build before was read as having applied a limit of 0, and so stood for every limit. It now stands for none (`SequencerTest.aTrimThatDoesNotSay…`).
+
 **Tests.** `LoweredRetentionTest`, for an open piece and an earlier one. The random schedules check that nothing goes early, but not that a size limit is reached.
 
 **Cost.** Eight bytes in each trim, and in each partition's memory.

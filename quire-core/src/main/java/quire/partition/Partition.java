@@ -151,9 +151,9 @@ public final class Partition {
         return limit < limitApplied;
     }
 
-    /** A size limit was applied, to it or its earlier pieces, when it had held so many bytes itself. */
+    /** A size limit was applied, to it or its earlier pieces, when it had held so many bytes itself. Older trims give 0 for it. */
     void onSizeJudged(long bytes, long limit) {
-        if (bytes >= bytesEver) {
+        if (bytes >= bytesEver && limit > 0) {
             limitApplied = Math.min(limitApplied, limit);
         }
     }

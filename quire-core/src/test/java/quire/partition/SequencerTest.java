@@ -169,6 +169,17 @@ class SequencerTest {
     }
 
     @Test
+    void aTrimThatDoesNotSayWhichLimitItAppliedStandsForNone() {
+        send(1, 0, 0, 1);
+        commit();
+        Partition orders = requireNonNull(state.partition(ORDERS));
+
+        applyAt(1000, new Payload.Trims(List.of(new Payload.Trim(ORDERS, 0, 0, 0, 0, orders.bytesEver(), 0))));
+
+        assertThat(orders.isWorthTrimmingTo(1)).isTrue();
+    }
+
+    @Test
     void anIdlePartitionKeepsNothingOfEvictedProducersOnceTheirMessagesAreDeletedADayLater() {
         send(1, 0, 0, 1);
         send(2, 0, 0, 1);
