@@ -79,14 +79,16 @@ final class Clients {
         if (dice < 60) {
             repeat(() -> partition.produceVia(node, text()));
         } else if (dice < 80) {
-            var fetch = leader.fetch(offset, (int) world.between(1, 20_000));
+            int maxBytes = (int) world.between(1, 20_000);
+            var fetch = leader.fetch(offset, maxBytes);
             Runnable answer = () -> {
                 var _ = fetch.get();
             };
             if (dice < 75) {
                 answer.run();
             } else {
-                // A parked fetch.
+                // A parked fetch reads as it arrives, and again later.
+                partition.readVia(node, offset, maxBytes);
                 world.after((dice - 74) * 20 * World.MILLI, answer);
             }
         } else if (dice < 99) {
