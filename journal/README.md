@@ -160,6 +160,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-waiting-journal-of-no-size](a-waiting-journal-of-no-size.md): the preview of a loss showed 0B for a log that held messages
 - [a-refused-alteration-half-applied](a-refused-alteration-half-applied.md): `topic alter` failed, and had shortened the retention
 - [a-damaged-checkpoint-called-sound](a-damaged-checkpoint-called-sound.md): `journal verify` read only the copy that recovery needs
+- [a-bill-for-a-misspelt-name](a-bill-for-a-misspelt-name.md): `tenant usage` gave zeros for any name
 - [set-aside-messages-without-headers](set-aside-messages-without-headers.md): `journal given-up` could not give a message back whole
 - [A replica that an accepted loss gives up is set aside](given-up-replicas-are-set-aside.md)
 - [Partly open: consumers without epochs skip messages after an accepted loss](consumers-without-epochs-after-a-loss.md)

@@ -54,6 +54,10 @@ final class TenantUsageCommand implements Callable<Integer> {
             Poll.until(Duration.ofSeconds(3), () -> addUp(api.cluster()));
         }
         gaps.forEach(System.err::println);
+        if (tenant instanceof String name && totals.values().stream().allMatch(TenantUsageCommand::isNothing)) {
+            // Any name has used nothing, so this fails for one that is unknown. A deleted tenant's bill is still shown.
+            api.call(node -> new TenantClient(node).describe(name));
+        }
         output.print(totals.values(), () -> {
             var table = new Table("TENANT", "BYTES-IN", "BYTES-OUT", "REQUESTS", "CONNECTIONS", "STORED-BYTES");
             totals.values()
@@ -68,6 +72,10 @@ final class TenantUsageCommand implements Callable<Integer> {
         });
         ClusterApi.requireCurrent(cluster);
         return gaps.isEmpty() ? 0 : CommandFailure.FAILED;
+    }
+
+    private static boolean isNothing(Usage usage) {
+        return usage.equals(new Usage(usage.tenant(), 0, 0, 0, 0, 0, 0));
     }
 
     private void add(Usage usage) {

@@ -45,6 +45,21 @@ class UsageTest {
     }
 
     @Test
+    void aMisspeltNameHasNoBillButAnIdleTenantAndADeletedOneHave() {
+        cluster.quire("tenant", "create", "idle").checked();
+        write(1000);
+        cluster.quire("tenant", "delete", "shop", "--with-topics").checked();
+
+        var misspelt = cluster.quire("tenant", "usage", "shpo");
+
+        assertThat(misspelt.exitCode()).isEqualTo(1);
+        assertThat(misspelt.err()).contains("there is no tenant shpo");
+        assertThat(misspelt.out()).isEmpty();
+        assertThat(cluster.quire("tenant", "usage", "idle").checked()).containsPattern("idle +0 ");
+        assertThat(cluster.quire("tenant", "usage", "shop").checked()).containsPattern("shop +[1-9]");
+    }
+
+    @Test
     void itOutlastsALostDisk() throws IOException {
         write(100_000);
         long billed = billedBytes();
