@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import quire.broker.LedJournal;
-import quire.broker.history.HistoryReader;
 import quire.model.Batches;
 import quire.model.CommittedBatch;
 import quire.model.ForgottenStretch;
@@ -15,7 +14,7 @@ import quire.partition.Archives;
 
 /** Looks for a forgotten producer's latest row: in the latest stretch first, though each reads only forwards. */
 final class ArchiveSearch implements Search {
-    private final HistoryReader archives;
+    private final ArchiveReader archives;
     private final String tenant;
     private final long producerId;
     private final ArrayDeque<ForgottenStretch> unread;
@@ -26,7 +25,7 @@ final class ArchiveSearch implements Search {
     /** Some rows have expired or been given up. They may have superseded any that is older. */
     private boolean hasMetGap;
 
-    ArchiveSearch(HistoryReader archives, ProducedBatch write, List<ForgottenStretch> stretches) {
+    ArchiveSearch(ArchiveReader archives, ProducedBatch write, List<ForgottenStretch> stretches) {
         this.archives = archives;
         this.tenant = write.topic().tenant();
         this.producerId = Batches.producerId(write.batch());
@@ -64,7 +63,7 @@ final class ArchiveSearch implements Search {
         ForgottenStretch stretch = unread.getLast();
         int maxBytes = (int)
                 Math.min(READ_BYTES, (stretch.endOffset() - offset) * (Archives.ROW_BYTES + Batches.HEADER_BYTES));
-        archives.readArchive(tenant, stretch, offset, maxBytes, bytesRead < UNPACED_BYTES)
+        archives.read(tenant, stretch, offset, maxBytes, bytesRead < UNPACED_BYTES)
                 .thenAcceptAsync(batches -> examine(batches, stretch), engine)
                 .whenCompleteAsync(
                         (_, failure) -> {

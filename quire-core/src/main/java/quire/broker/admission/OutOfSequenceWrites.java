@@ -6,7 +6,6 @@ import quire.broker.AppendResult;
 import quire.broker.LedJournal;
 import quire.broker.Outcome;
 import quire.broker.admission.LogSearches.Key;
-import quire.broker.history.HistoryReader;
 import quire.broker.status.Telemetry;
 import quire.model.Batches;
 import quire.partition.Sequencer;
@@ -14,11 +13,11 @@ import quire.partition.Sequencer;
 /** Answers the batches that neither follow their producer's last one nor repeat a recent one. */
 final class OutOfSequenceWrites {
     private final LedJournal led;
-    private final HistoryReader archives;
+    private final ArchiveReader archives;
     private final LogSearches searches;
     private final Telemetry telemetry;
 
-    OutOfSequenceWrites(LedJournal led, HistoryReader archives, LogSearches searches, Telemetry telemetry) {
+    OutOfSequenceWrites(LedJournal led, ArchiveReader archives, LogSearches searches, Telemetry telemetry) {
         this.led = led;
         this.archives = archives;
         this.searches = searches;

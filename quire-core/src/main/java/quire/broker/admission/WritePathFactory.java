@@ -4,7 +4,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import quire.broker.Host;
 import quire.broker.LedJournal;
-import quire.broker.history.HistoryReader;
 import quire.broker.replica.LeaderLog;
 import quire.broker.replica.LocalJournal;
 import quire.broker.status.Telemetry;
@@ -23,7 +22,7 @@ public final class WritePathFactory {
     private final InFlightWindow hotWindow;
     private final SpaceAdmission space;
     private final Catalog catalog;
-    private final HistoryReader archives;
+    private final ArchiveReader archives;
     private final BooleanSupplier isDiskBacklogged;
     private final BooleanSupplier isDiskSlow;
     private final Host host;
@@ -35,7 +34,7 @@ public final class WritePathFactory {
             InFlightWindow hotWindow,
             SpaceAdmission space,
             Catalog catalog,
-            HistoryReader archives,
+            ArchiveReader archives,
             BooleanSupplier isDiskBacklogged,
             BooleanSupplier isDiskSlow,
             Host host,

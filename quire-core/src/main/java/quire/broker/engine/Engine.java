@@ -141,7 +141,7 @@ public final class Engine implements Broker {
                 hotWindow,
                 spaceAdmission,
                 catalog,
-                history,
+                history::readArchive,
                 store::isBacklogged,
                 backlogReads::isDiskSlow,
                 host,
