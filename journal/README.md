@@ -255,3 +255,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-revoked-login-at-a-woken-node](a-revoked-login-at-a-woken-node.md): a request's sync brought the revocation, and nothing looked
 - [a-right-password-called-wrong](a-right-password-called-wrong.md): a cut-off node refused a new login for good
 - [a-waiting-fetch-across-a-recreation](a-waiting-fetch-across-a-recreation.md): one answer held a deleted topic's messages and its successor's
+- [final-refusals-from-stale-state](final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held

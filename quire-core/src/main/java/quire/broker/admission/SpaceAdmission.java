@@ -1,7 +1,9 @@
 package quire.broker.admission;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quire.broker.Outcome;
 import quire.broker.capacity.QuietReserve;
@@ -22,18 +24,21 @@ public final class SpaceAdmission {
     private final StoredBytesCensus census;
     private final StoredBytesQuota quota;
     private final QuietReserve reserve;
+    private final Supplier<CompletableFuture<Boolean>> sync;
 
     /** @param inSync gives a journal's committed state, or null unless this node is in its in-sync set */
     public SpaceAdmission(
             ClusterState cluster,
             IntFunction<@Nullable JournalState> inSync,
             Network network,
-            LongSupplier requestIds) {
+            LongSupplier requestIds,
+            Supplier<CompletableFuture<Boolean>> sync) {
         TenantBytes local = new TenantBytes(cluster.catalog(), inSync);
         this.tenants = cluster.catalog().tenants();
         this.census = new StoredBytesCensus(local, cluster::topology, network, requestIds);
         this.quota = new StoredBytesQuota(cluster, local, census);
         this.reserve = new QuietReserve(local);
+        this.sync = sync;
     }
 
     /** @param headroom of the journal's disks */
@@ -54,6 +59,11 @@ public final class SpaceAdmission {
             case OVER -> Outcome.OVER_QUOTA;
             case UNSURE -> Outcome.UNAVAILABLE;
         };
+    }
+
+    /** Completes on the engine: true once {@link #check} knows of every change of metadata that was confirmed before the call. */
+    CompletableFuture<Boolean> sync() {
+        return sync.get();
     }
 
     void charge(ProducedBatch write, int journal) {

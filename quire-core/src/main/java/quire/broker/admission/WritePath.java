@@ -1,7 +1,9 @@
 package quire.broker.admission;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import quire.broker.Broker;
 import quire.broker.Outcome;
 import quire.broker.replica.LeaderLog;
@@ -112,16 +114,34 @@ public final class WritePath {
     /** Space comes first: the batches that follow one that was refused for it would otherwise be called out of order. */
     private void admitNew(ProducedBatch write, Sequencer.Verdict verdict, Sequencer.Sender sender) {
         Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
-        if (space != Outcome.OK) {
+        if (space == Outcome.OVER_QUOTA || space == Outcome.SUSPENDED) {
+            spaceAdmission
+                    .sync()
+                    .thenAccept(isCurrent ->
+                            refuseOnceConfirmed(write, () -> isCurrent ? reconsider(write) : Outcome.UNAVAILABLE));
+        } else if (space != Outcome.OK) {
             write.refuse(space, telemetry);
         } else if (verdict instanceof Sequencer.Fresh(long baseOffset)) {
             append(write, baseOffset, sender);
         } else if (verdict instanceof Sequencer.Refusal refusal) {
             switch (refusal) {
-                case STALE_EPOCH -> write.refuse(Outcome.STALE_PRODUCER_EPOCH, telemetry);
+                case STALE_EPOCH -> refuseOnceConfirmed(write, () -> Outcome.STALE_PRODUCER_EPOCH);
                 case DOES_NOT_FOLLOW -> outOfSequence.refuse(write);
             }
         }
+    }
+
+    /** For a refusal that clients don't retry. A successor may have made room, or stored this very batch. */
+    private void refuseOnceConfirmed(ProducedBatch write, Supplier<Outcome> reason) {
+        var confirmed = new CompletableFuture<Boolean>();
+        confirmed.thenAccept(leading -> write.refuse(leading ? reason.get() : Outcome.NOT_LEADER, telemetry));
+        log.confirm(confirmed);
+    }
+
+    /** A batch that now fits is left to be sent again, since later ones have been judged without it. */
+    private Outcome reconsider(ProducedBatch write) {
+        Outcome space = spaceAdmission.check(write, journalId, log.leader().headroom());
+        return space == Outcome.OK ? Outcome.UNAVAILABLE : space;
     }
 
     private void append(ProducedBatch write, long baseOffset, Sequencer.Sender sender) {

@@ -3,9 +3,11 @@ package quire.broker.capacity;
 import java.util.HashMap;
 import java.util.Map;
 import quire.model.ClusterState;
+import quire.model.JournalRow;
 import quire.model.Quota;
 import quire.model.Tenants;
 import quire.model.Ticks;
+import quire.model.Topology;
 
 /**
  * Holds each tenant to its {@link Quota#STORED_BYTES} for the whole cluster. A node goes by its last count plus what it
@@ -30,6 +32,7 @@ public final class StoredBytesQuota {
         long countedBytes;
         long admittedSince;
         long countedTick = NEVER;
+        long countedLineup;
         int restTicks;
         boolean counting;
 
@@ -43,6 +46,8 @@ public final class StoredBytesQuota {
     private final TenantBytes local;
     private final StoredBytesCensus census;
     private final Map<String, Estimate> estimates = new HashMap<>();
+    private Topology topology = Topology.EMPTY;
+    private long lineup;
     private long tick;
 
     public StoredBytesQuota(ClusterState cluster, TenantBytes local, StoredBytesCensus census) {
@@ -64,8 +69,24 @@ public final class StoredBytesQuota {
         if (estimate.bytes() + bytes <= limit) {
             return Verdict.FITS;
         }
-        boolean isFresh = tick - estimate.countedTick <= estimate.restTicks + FRESH_TICKS;
+        boolean isFresh =
+                tick - estimate.countedTick <= estimate.restTicks + FRESH_TICKS && estimate.countedLineup == lineup();
         return isFresh || bytes > limit ? Verdict.OVER : Verdict.UNSURE;
+    }
+
+    /** Rises when a leader or an in-sync set changes. A count from before may have come from a replica that was left behind. */
+    private long lineup() {
+        Topology before = topology;
+        topology = cluster.topology();
+        if (!topology.equals(before) && before.journals().stream().anyMatch(this::hasOtherMembersNow)) {
+            lineup++;
+        }
+        return lineup;
+    }
+
+    private boolean hasOtherMembersNow(JournalRow before) {
+        JournalRow now = topology.journal(before.id());
+        return now.epoch() != before.epoch() || !now.inSync().equals(before.inSync());
     }
 
     public void charge(String tenant, int bytes) {
@@ -85,12 +106,14 @@ public final class StoredBytesQuota {
         TenantBytes.Count here = local.count(tenant);
         long covered = estimate.admittedSince;
         long startTick = tick;
+        long startLineup = lineup();
         estimate.restTicks = here.restTicks();
         if (here.bytes() > mostThatFits) {
             // Whatever the other nodes hold, it doesn't fit.
             estimate.countedBytes = here.bytes();
             estimate.admittedSince = 0;
             estimate.countedTick = tick;
+            estimate.countedLineup = startLineup;
             return;
         }
         estimate.counting = true;
@@ -98,6 +121,7 @@ public final class StoredBytesQuota {
             estimate.countedBytes = here.bytes() + elsewhere;
             estimate.admittedSince -= covered;
             estimate.countedTick = startTick;
+            estimate.countedLineup = startLineup;
             estimate.counting = false;
         });
     }

@@ -131,7 +131,8 @@ public final class Engine implements Broker {
 
         quietWindow = InFlightWindow.forQuietJournals(config.windowBytes());
         hotWindow = InFlightWindow.forHotJournals(config.windowBytes());
-        spaceAdmission = new SpaceAdmission(cluster, this::stateIfInSync, messenger, messenger::nextRequestId);
+        spaceAdmission =
+                new SpaceAdmission(cluster, this::stateIfInSync, messenger, messenger::nextRequestId, this::sync);
         backlogReads = new BacklogReads(host.readers(), host::elapsedNanos);
         history = new HistoryReader(
                 nodeId(), host, localPieces, backlogReads, cluster::topology, messenger::nextRequestId);

@@ -11,6 +11,8 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.GroupAuthorizationException;
+import org.apache.kafka.common.errors.GroupMaxSizeReachedException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
@@ -116,13 +118,33 @@ public final class Coordinator implements Broker.Listener, AutoCloseable {
         if (hosted == null) {
             return refuse(isAssignedHere(topic, shard) ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.NOT_COORDINATOR);
         }
-        CompletableFuture<T> asked = hosted.ask(caller, groupId, question);
+        long quotasVersion = quotasVersion();
+        CompletableFuture<T> asked = hosted.ask(caller, groupId, question)
+                .exceptionallyCompose(failure -> checkQuotas(failure, quotasVersion));
         return asked.handle((answer, failure) -> failure == null
                         ? safeWhenStale.test(answer)
                         : Errors.maybeUnwrapException(failure) instanceof RetriableException)
                 .thenCompose(safe -> safe
                         ? asked
                         : confirm(List.of(hosted), Errors.NOT_COORDINATOR).thenCompose(_ -> asked));
+    }
+
+    /** Clients give up when a quota refuses them, so a controller must first confirm that it hasn't been raised. */
+    private <T> CompletableFuture<T> checkQuotas(Throwable failure, long appliedVersion) {
+        Throwable cause = Errors.maybeUnwrapException(failure);
+        if (!(cause instanceof GroupAuthorizationException || cause instanceof GroupMaxSizeReachedException)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        return broker.sync()
+                .thenComposeAsync(
+                        synced -> synced && quotasVersion() == appliedVersion
+                                ? CompletableFuture.failedFuture(failure)
+                                : refuse(Errors.COORDINATOR_LOAD_IN_PROGRESS),
+                        worker());
+    }
+
+    private long quotasVersion() {
+        return broker.cluster().catalog().tenants().version();
     }
 
     /**
