@@ -88,6 +88,11 @@ public interface Broker {
     /** True once {@link #cluster} has all that was committed before the call; false if no controller said so in time. */
     CompletableFuture<Boolean> sync();
 
+    /** Whether this node has lately stood still, so that {@link #cluster} may be far behind though nothing else shows it. */
+    default boolean hasJustWoken() {
+        return false;
+    }
+
     /** An id that no other producer has had, or empty if no controller answered in time. */
     CompletableFuture<OptionalLong> newProducerId();
 

@@ -71,6 +71,7 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     final Set<Route> unfinishedMoves = ConcurrentHashMap.newKeySet();
     volatile long lastCreatorId;
+    volatile boolean hasJustWoken;
     final AtomicLong syncsAsked = new AtomicLong();
     final AtomicLong diskReads = new AtomicLong();
     final AtomicLong cancelledReads = new AtomicLong();
@@ -383,6 +384,11 @@ public final class InMemoryBroker implements Broker, AutoCloseable {
 
     private static int[] spread(int partitions) {
         return IntStream.range(0, partitions).map(index -> index % JOURNALS).toArray();
+    }
+
+    @Override
+    public boolean hasJustWoken() {
+        return hasJustWoken;
     }
 
     @Override

@@ -94,6 +94,35 @@ class StaleNodeTest {
     }
 
     @Test
+    void aWokenNodeCatchesUpBeforeItDescribesANamedTopicButAnswersIfItCannot() {
+        var request = new MetadataRequestData()
+                .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(ORDERS)));
+        node.broker.hasJustWoken = true;
+        assertThat(client.call(request, MetadataResponseData.class)
+                        .topics()
+                        .find(ORDERS)
+                        .partitions())
+                .hasSize(1);
+
+        var sync = new CompletableFuture<Boolean>();
+        node.broker.synced = sync;
+        client.send(request);
+        await("it has asked a controller", () -> sync.getNumberOfDependents() > 0);
+        Topic old = requireNonNull(node.broker.cluster().catalog().topic(ORDERS));
+        node.broker
+                .administer(List.of(new AdminCommand.DeleteTopic(old.number())), 1000)
+                .join();
+        node.broker.createTopic(ORDERS, 4);
+        sync.complete(true);
+
+        assertThat(client.receive(MetadataResponseData.class)
+                        .topics()
+                        .find(ORDERS)
+                        .partitions())
+                .hasSize(4);
+    }
+
+    @Test
     void aTopicsSettingsAreRefusedButNotTheNodesOwn() {
         var request = new DescribeConfigsRequestData()
                 .setResources(List.of(

@@ -37,6 +37,7 @@ import quire.broker.link.SuspectedNodes;
 import quire.broker.metadata.AdminCalls;
 import quire.broker.metadata.CatalogCache;
 import quire.broker.metadata.MetadataFeed;
+import quire.broker.metadata.PauseWatch;
 import quire.broker.metadata.ProducerIds;
 import quire.broker.metadata.RegistrationNotices;
 import quire.broker.read.BacklogReads;
@@ -103,6 +104,7 @@ public final class Engine implements Broker {
     private final MetadataFeed feed;
     private final AdminCalls admin;
     private final ProducerIds producerIds;
+    private final PauseWatch pauses;
     private final HeartbeatResponder heartbeat;
     private final RegistrationNotices notices;
     private final ControllerMessageHandler controller;
@@ -185,6 +187,7 @@ public final class Engine implements Broker {
                 config, cluster, store, givenUp::add, host, messenger, cache, telemetry, journals, this::onMetadata);
         admin = new AdminCalls(cluster, messenger, host.engine());
         producerIds = new ProducerIds(admin, catalog, contact::isFresh);
+        pauses = new PauseWatch(host::elapsedNanos);
         heartbeat = new HeartbeatResponder(
                 messenger, cluster, journals, delays, telemetry, backlogReads::takeBytesRead, catchUpBudget);
         notices = new RegistrationNotices(config.self(), host::fail);
@@ -317,6 +320,7 @@ public final class Engine implements Broker {
 
     /** Called every {@link quire.model.Ticks#MILLIS} milliseconds, without making up for missed calls. */
     public void tick() {
+        pauses.tick();
         contact.tick();
         suspects.tick();
         notices.tick();
@@ -464,6 +468,11 @@ public final class Engine implements Broker {
     @Override
     public CompletableFuture<Boolean> sync() {
         return onEngine(admin::sync);
+    }
+
+    @Override
+    public boolean hasJustWoken() {
+        return pauses.hasJustWoken();
     }
 
     @Override

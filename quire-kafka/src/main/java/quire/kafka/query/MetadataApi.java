@@ -47,7 +47,7 @@ public final class MetadataApi implements Endpoint {
             var request = exchange.parse(new MetadataRequestData(), kept);
             boolean all = request.topics() == null
                     || (exchange.version() == 0 && request.topics().isEmpty());
-            return all ? describeAll(exchange) : describe(exchange, request);
+            return all ? describeAll(exchange) : describeOnceAwake(exchange, request);
         });
     }
 
@@ -61,6 +61,17 @@ public final class MetadataApi implements Endpoint {
                     return reply.response();
                 },
                 exchange.context().background());
+    }
+
+    /** If no controller answers, a woken node is as good as cut off, and says what it last knew. */
+    private CompletableFuture<MetadataResponseData> describeOnceAwake(Exchange exchange, MetadataRequestData request) {
+        return directory.broker().hasJustWoken()
+                ? directory
+                        .sync()
+                        .thenComposeAsync(
+                                _ -> describe(exchange, request),
+                                exchange.context().executor())
+                : describe(exchange, request);
     }
 
     private CompletableFuture<MetadataResponseData> describe(Exchange exchange, MetadataRequestData request) {

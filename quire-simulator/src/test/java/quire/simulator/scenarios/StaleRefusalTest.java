@@ -97,6 +97,21 @@ class StaleRefusalTest {
         assertThat(write.awaitOutcome()).isIn(RETRIABLE);
     }
 
+    @Test
+    void aNodeKnowsThatItHasBeenPausedEvenBeforeItsFirstTick() {
+        cluster.runFor(ofSeconds(6));
+        assertThat(leader.broker().hasJustWoken()).isFalse();
+        leader.pause();
+        cluster.runFor(ofSeconds(1));
+        assertThat(leader.broker().hasJustWoken()).isTrue();
+
+        leader.resume();
+        cluster.runFor(ofSeconds(4));
+        assertThat(leader.broker().hasJustWoken()).isTrue();
+        cluster.runFor(ofSeconds(2));
+        assertThat(leader.broker().hasJustWoken()).isFalse();
+    }
+
     private Outcome writeBeforeTheLeaderHearsOf(TenantCommand change) {
         var metadata = cluster.network().holdMetadataFor(leader);
         cluster.await(cluster.activeController().broker().administer(List.of(change), 5000));
