@@ -93,8 +93,13 @@ public interface Broker {
         return false;
     }
 
-    /** An id that no other producer has had, or empty if no controller answered in time. */
+    /** An id that no other producer has had, or empty if no controller answered in time and the node has none to spare. */
     CompletableFuture<OptionalLong> newProducerId();
+
+    /** The same for a tenant, which may have only a share of those that the node can spare. */
+    default CompletableFuture<OptionalLong> newProducerId(String tenant) {
+        return newProducerId();
+    }
 
     /**
      * Puts a question to another node's front end, whose metadata is no older than this node's when it answers. Empty,

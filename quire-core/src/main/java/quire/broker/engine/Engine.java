@@ -477,7 +477,12 @@ public final class Engine implements Broker {
 
     @Override
     public CompletableFuture<OptionalLong> newProducerId() {
-        return onEngine(producerIds::take);
+        return onEngine(result -> producerIds.take(null, result));
+    }
+
+    @Override
+    public CompletableFuture<OptionalLong> newProducerId(String tenant) {
+        return onEngine(result -> producerIds.take(tenant, result));
     }
 
     @Override

@@ -4,11 +4,13 @@ import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import quire.model.Catalog;
 import quire.model.Ticks;
 
 /**
- * Hands out producer ids from a block that it keeps in hand, so that producers can start while there is no controller.
+ * Hands out producer ids from a block that it keeps in hand. If that runs out while there is no controller, producers
+ * start with {@link SpareProducerIds}.
  *
  * <p>A leader holds a producer to sequence zero only if its id is too recent to have been forgotten, or to have written
  * to an earlier topic of the same name. So while there is a controller, a dated block is replaced rather than used.
@@ -19,10 +21,13 @@ public final class ProducerIds {
     private static final int TIMEOUT_MILLIS = 2000;
     private static final int FRESH_TICKS = 60 * Ticks.PER_SECOND;
 
+    private record Want(@Nullable String tenant, CompletableFuture<OptionalLong> result) {}
+
     private final AdminCalls admin;
     private final Catalog catalog;
     private final BooleanSupplier hearsController;
-    private final ArrayDeque<CompletableFuture<OptionalLong>> wanting = new ArrayDeque<>();
+    private final ArrayDeque<Want> wanting = new ArrayDeque<>();
+    private final SpareProducerIds spares = new SpareProducerIds();
     private boolean reserving;
     private int blockSize = IDS_PER_BLOCK;
     private long next;
@@ -35,10 +40,14 @@ public final class ProducerIds {
         this.hearsController = hearsController;
     }
 
-    public void take(CompletableFuture<OptionalLong> result) {
-        wanting.add(result);
-        if (!isDated() || !hearsController.getAsBoolean()) {
+    public void take(@Nullable String tenant, CompletableFuture<OptionalLong> result) {
+        wanting.add(new Want(tenant, result));
+        boolean isAlone = !hearsController.getAsBoolean();
+        if (isAlone || !isDated()) {
             handOut();
+        }
+        if (isAlone && !wanting.isEmpty()) {
+            spares.take(tenant).ifPresent(id -> wanting.removeLast().result().complete(OptionalLong.of(id)));
         }
         restock();
     }
@@ -52,17 +61,22 @@ public final class ProducerIds {
         boolean ranOutSoon = limit > 0 && limit - next <= IDS_PER_BLOCK / 4 && ageTicks < Ticks.PER_SECOND;
         blockSize = ranOutSoon ? Math.min(4 * blockSize, MOST_IDS_PER_BLOCK) : IDS_PER_BLOCK;
         int count = blockSize + wanting.size();
-        admin.reserveProducerIds(count, TIMEOUT_MILLIS, results -> {
+        int spareCount = spares.isLow() ? SpareProducerIds.COUNT : 0;
+        admin.reserveProducerIds(spareCount + count, TIMEOUT_MILLIS, results -> {
             reserving = false;
             if (results.getFirst().isOk()) {
-                next = results.getFirst().value();
+                if (spareCount > 0) {
+                    spares.refill(results.getFirst().value());
+                }
+                spares.endOutage();
+                next = results.getFirst().value() + spareCount;
                 limit = next + count;
                 ageTicks = 0;
                 handOut();
                 restock();
             } else {
                 handOut();
-                wanting.forEach(result -> result.complete(OptionalLong.empty()));
+                wanting.forEach(want -> want.result().complete(spares.take(want.tenant())));
                 wanting.clear();
             }
         });
@@ -78,7 +92,7 @@ public final class ProducerIds {
 
     private void handOut() {
         while (next < limit && !wanting.isEmpty()) {
-            wanting.remove().complete(OptionalLong.of(next++));
+            wanting.remove().result().complete(OptionalLong.of(next++));
         }
     }
 }

@@ -8,6 +8,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import quire.broker.Broker;
 import quire.kafka.ApiHandler;
+import quire.kafka.Caller;
 
 /** InitProducerId. Like Kafka, it gives a producer without transactions a new id each time that it asks. */
 public final class ProducerIdApi {
@@ -18,9 +19,13 @@ public final class ProducerIdApi {
                 ApiKeys.INIT_PRODUCER_ID,
                 InitProducerIdRequestData.class,
                 64 << 10,
-                (_, request) -> request.transactionalId() == null
-                        ? broker.newProducerId().thenApply(ProducerIdApi::grant)
+                (context, request) -> request.transactionalId() == null
+                        ? newId(broker, context.caller()).thenApply(ProducerIdApi::grant)
                         : CompletableFuture.completedFuture(refusal(Errors.UNSUPPORTED_VERSION)));
+    }
+
+    private static CompletableFuture<OptionalLong> newId(Broker broker, Caller caller) {
+        return caller.tenant() instanceof String tenant ? broker.newProducerId(tenant) : broker.newProducerId();
     }
 
     private static InitProducerIdResponseData grant(OptionalLong id) {
