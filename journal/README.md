@@ -258,3 +258,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [final-refusals-from-stale-state](final-refusals-from-stale-state.md): a woken leader enforced a quota or a suspension that no longer held
 - [a-woken-node-describes-old-topics](a-woken-node-describes-old-topics.md): Metadata for a named topic gave the partition count from before a pause
 - [producer-ids-without-a-quorum](producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
+- [batches-that-come-after-the-sweep](batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk

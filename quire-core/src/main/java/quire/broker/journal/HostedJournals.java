@@ -260,7 +260,7 @@ public final class HostedJournals implements Store.Listener, ClusterState.Observ
         if (journal != null) {
             journal.onApplied(entry);
         }
-        // A replica that was behind may have been sent the deleted topic's batches since the last sweep.
+        // A replica that was behind may have held the deleted topic's batches through the last sweep, or a restart.
         if (entry.payload() instanceof Payload.DeletePartitions(var ids)
                 && ids.stream().anyMatch(this::isOfDeletedTopic)) {
             eraseDeletedTopics(true);

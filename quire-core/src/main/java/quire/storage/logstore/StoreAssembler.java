@@ -127,7 +127,8 @@ final class StoreAssembler {
         var givenUp = new GivenUpFiles(
                 disk, gauge, config.stepBytes(), recovery.listing().keySet());
         Housekeeper housekeeper = housekeeper(log, gauge, reclaimer, eraser, givenUp);
-        StoredReplicas replicas = new StoredReplicas(log, cache, files, registry, tasks, random, this::reader);
+        StoredReplicas replicas =
+                new StoredReplicas(log, cache, files, registry, tasks, random, this::reader, eraser::onBatchWritten);
         recovery.tails().forEach(replicas::adopt);
         Checkpointer checkpointer = checkpointer(pair, log, replicas, diskId);
 

@@ -70,6 +70,8 @@ public final class TopicEraser {
     /** The engine thread's. */
     private long deletionsSeen;
 
+    private LongPredicate knownDeleted = _ -> false;
+
     private volatile @Nullable Request latest;
     private @Nullable Request swept;
     private @Nullable Sweep sweep;
@@ -104,9 +106,20 @@ public final class TopicEraser {
 
     /** For the engine thread. See {@code Store.erase}. */
     public void request(long deletions, LongPredicate isDeleted, boolean evenIfSeen) {
+        knownDeleted = isDeleted;
         if (deletions != deletionsSeen || evenIfSeen) {
             deletionsSeen = deletions;
             latest = new Request(deletions, isDeleted);
+        }
+    }
+
+    /**
+     * For the engine thread. A replica that is behind may be sent a deleted topic's batches after the sweep, and never apply
+     * the entry that deletes them.
+     */
+    public void onBatchWritten(long partitionId) {
+        if (knownDeleted.test(partitionId)) {
+            latest = new Request(deletionsSeen, knownDeleted);
         }
     }
 

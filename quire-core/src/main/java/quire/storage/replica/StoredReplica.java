@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class StoredReplica implements Replica {
     private final PartitionReader reader;
     private final FreshReader fresh;
     private final RandomGenerator random;
+    private final LongConsumer onBatchWritten;
     private long flushedEnd;
     /** Where the next copies lead, until the log has been told. */
     private @Nullable Transfer unloggedGoal;
@@ -49,7 +51,8 @@ public final class StoredReplica implements Replica {
             LogCache cache,
             PartitionReader reader,
             TaskRunner tasks,
-            RandomGenerator random) {
+            RandomGenerator random,
+            LongConsumer onBatchWritten) {
         this.tail = tail;
         this.contents = tail.contents();
         this.log = log;
@@ -58,6 +61,7 @@ public final class StoredReplica implements Replica {
         this.reader = reader;
         this.fresh = new FreshReader(contents, cache);
         this.random = random;
+        this.onBatchWritten = onBatchWritten;
         this.flushedEnd = tail.end();
     }
 
@@ -118,6 +122,7 @@ public final class StoredReplica implements Replica {
         if (entry.payload() instanceof Payload.Batch batch) {
             located = tail.locate(batch, entry.timeMillis(), address);
             log.appendBatch(located, entry, committedEnd(), batch.bytes());
+            onBatchWritten.accept(batch.partitionId());
         } else {
             ByteWriter body = startBody().struct(entry, Entry::write);
             log.append(Kind.CONTROL, contents.key(), body.toArray());
@@ -160,6 +165,7 @@ public final class StoredReplica implements Replica {
                     origin);
             log.appendCopy(located, batch.bytes());
             contents.addCopy(located);
+            onBatchWritten.accept(batch.partitionId());
         }
     }
 

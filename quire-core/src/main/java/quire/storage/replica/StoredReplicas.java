@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import quire.model.ByteWriter;
 import quire.storage.Replica;
@@ -34,9 +35,11 @@ public final class StoredReplicas {
     private final TaskRunner tasks;
     private final RandomGenerator random;
     private final Function<ReplicaContents, PartitionReader> readers;
+    private final LongConsumer onBatchWritten;
     private final SortedMap<Integer, StoredReplica> replicas = new TreeMap<>();
     private long deathsOfDropped;
 
+    /** @param onBatchWritten given the id of its partition */
     public StoredReplicas(
             LogWriter log,
             LogCache cache,
@@ -44,7 +47,8 @@ public final class StoredReplicas {
             ReplicaRegistry registry,
             TaskRunner tasks,
             RandomGenerator random,
-            Function<ReplicaContents, PartitionReader> readers) {
+            Function<ReplicaContents, PartitionReader> readers,
+            LongConsumer onBatchWritten) {
         this.log = log;
         this.cache = cache;
         this.files = files;
@@ -52,10 +56,12 @@ public final class StoredReplicas {
         this.tasks = tasks;
         this.random = random;
         this.readers = readers;
+        this.onBatchWritten = onBatchWritten;
     }
 
     public StoredReplica adopt(JournalTail tail) {
-        StoredReplica replica = new StoredReplica(tail, log, cache, readers.apply(tail.contents()), tasks, random);
+        StoredReplica replica =
+                new StoredReplica(tail, log, cache, readers.apply(tail.contents()), tasks, random, onBatchWritten);
         registry.add(tail.contents());
         replicas.put(tail.contents().journal(), replica);
         return replica;
