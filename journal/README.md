@@ -240,6 +240,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [moves-reorder-plain-producers](moves-reorder-plain-producers.md): librdkafka is made to go back; other clients can't be
 - [a-handoff-too-large-for-the-path](a-handoff-too-large-for-the-path.md): a leader that can't get a handoff gives way to a follower that can
 - [followers-lost-in-turn](followers-lost-in-turn.md): a leader whose links fail one after the other resigns
+- [lossy-links-hold-writes-up](lossy-links-hold-writes-up.md): open; a leader whose links lose packets looks merely busy, and librdkafka queues behind it
 - [a-state-too-large-to-send](a-state-too-large-to-send.md): a journal remembers no more producers than one message can carry
 - [read-errors-during-an-accepted-loss](read-errors-during-an-accepted-loss.md): what is set aside waits for errors to pass
 - [a-duplicate-that-outwaited-a-restart](a-duplicate-that-outwaited-a-restart.md): a refused process took the id of a node that was slow to restart
