@@ -260,3 +260,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [a-woken-node-describes-old-topics](a-woken-node-describes-old-topics.md): Metadata for a named topic gave the partition count from before a pause
 - [producer-ids-without-a-quorum](producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [batches-that-come-after-the-sweep](batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
+- [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty

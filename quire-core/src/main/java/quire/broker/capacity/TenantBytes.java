@@ -19,8 +19,11 @@ public final class TenantBytes {
     private static final int LOOKUPS_PER_TICK_OF_REST = 200;
     private static final int LONGEST_REST_TICKS = 10 * Ticks.PER_SECOND;
 
-    /** Thousands of producers. Others go by the size of their messages, which is all that they can see. */
-    private static final long FREE_ARCHIVE_BYTES = 1 << 20;
+    /** For all of a tenant's partitions together, whatever its quota. It is about a billion producers. */
+    private static final long FREE_ARCHIVE_BYTES = 100L << 30;
+
+    /** Not worth counting the tenant's partitions for. */
+    private static final long SMALL_ARCHIVE_BYTES = 1 << 20;
 
     /**
      * @param uncounted the rest of the tenant's partitions
@@ -94,9 +97,19 @@ public final class TenantBytes {
                 : 0;
     }
 
-    /** No retention frees an archive for a day, so nothing else would stop a tenant that starts a producer for each batch. */
-    private static long chargeForArchive(JournalState state, long pieceId) {
-        return Math.max(0, bytesOf(state, PieceIds.archiveOf(pieceId)) - FREE_ARCHIVE_BYTES);
+    /**
+     * A tenant can neither see nor trim an archive, so it has an allowance of its own, which its partitions share evenly. Without
+     * any limit, one that starts a producer for each batch could fill the disks.
+     */
+    private long chargeForArchive(JournalState state, long pieceId) {
+        long bytes = bytesOf(state, PieceIds.archiveOf(pieceId));
+        if (bytes < SMALL_ARCHIVE_BYTES || !(catalog.topicOfPartition(pieceId) instanceof Topic topic)) {
+            return 0;
+        }
+        long partitions = catalog.topicsOf(topic.tenant()).stream()
+                .mapToLong(Topic::partitionCount)
+                .sum();
+        return Math.max(0, bytes - FREE_ARCHIVE_BYTES / Math.max(1, partitions));
     }
 
     private static long bytesOf(JournalState state, long id) {

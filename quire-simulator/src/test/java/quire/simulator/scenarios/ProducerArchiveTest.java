@@ -112,7 +112,33 @@ class ProducerArchiveTest {
     }
 
     @Test
+    void aTenantThatStoresNothingIsNotRefusedForItsArchive() {
+        assertThat(writeBesideALargeArchive()).isEqualTo(Outcome.OK);
+    }
+
+    @Test
     void aTenantThatNeverStopsStartingProducersMeetsItsQuota() {
+        shrinkEachPartitionsAllowance();
+
+        assertThat(writeBesideALargeArchive()).isEqualTo(Outcome.OVER_QUOTA);
+    }
+
+    /** This and the test before can both pass only if such a tenant is held back by something other than this quota. */
+    @Test
+    @ExpectedToFail("an archive beyond its allowance counts toward the quota")
+    void notEvenSuchATenantIsRefusedWhileItsMessagesAreWithinItsQuota() {
+        shrinkEachPartitionsAllowance();
+
+        assertThat(writeBesideALargeArchive()).isEqualTo(Outcome.OK);
+    }
+
+    private void shrinkEachPartitionsAllowance() {
+        assertThat(cluster.administer(new AdminCommand.CreateTopic("shop.wide", 100_000, Map.of(), 1))
+                        .isOk())
+                .isTrue();
+    }
+
+    private Outcome writeBesideALargeArchive() {
         cluster.administer(new TenantCommand.SetQuotas("shop", Map.of(Quota.STORED_BYTES, 1L << 30)));
         startProducers(100, 20_000);
         deleteAll();
@@ -121,7 +147,7 @@ class ProducerArchiveTest {
         orders.produce("has it counted").awaitOutcome();
         cluster.runFor(ofSeconds(2));
 
-        assertThat(orders.produce("more").awaitOutcome()).isEqualTo(Outcome.OVER_QUOTA);
+        return orders.produce("more").awaitOutcome();
     }
 
     @Test
