@@ -19,7 +19,7 @@ position, so its commit is refused with `ILLEGAL_GENERATION` until it has rejoin
 each read 20 of 70 new messages, and now read all 70 (`LostOffsetsTest` has the same cases).
 
 **Cost.** Nothing until a loss is accepted. Then one refused commit and one rebalance for each such group that reads the journal, and new messages that may be read twice. Commits without an epoch
-can now read back lower too, also one made after the loss at a coordinator that hadn't heard of it yet. A client that doesn't rejoin on that error has its commits refused until its next rebalance.
+can now read back lower too, also one made after the loss at a coordinator that hadn't heard of it yet.
 
 **Fixed, for two losses, moved partitions and cooperative members.** Found by a trial of real clients after a loss. A mark named one journal's last loss, so it said nothing of a partition that had moved, or of the
 earlier of two losses. It now holds the epoch that the partition had at the commit, and the coordinator asks where that ended, as for any other commit. An accepted loss of metadata counts as one in every
@@ -27,6 +27,8 @@ journal. And a rebalance through which a member keeps its partitions no longer c
 
 **Cost.** A look-up for each partition in a commit without an epoch. Once any loss has been accepted, such a commit for a moved partition is written again after each change of its leader, and can read back
 lower if its coordinator hadn't yet heard of the partition's latest leader, or if it lay beyond the end. Messages are then read twice.
+
+One refusal [turned out not to be enough](a-refusal-in-mid-rebalance-is-ignored.md).
 
 **What that leaves**, each with a test in `LostOffsetsTest` that is expected to fail.
 

@@ -11,6 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -224,7 +226,62 @@ class LostOffsetsTest {
         assertThat(commitAs(member, 5)).isEqualTo(Errors.ILLEGAL_GENERATION);
 
         member = joinOwning(member.memberId(), new TopicPartition(TOPIC, partition));
-        assertThat(commitAs(member, 5)).as("it is refused only once").isEqualTo(Errors.NONE);
+        assertThat(commitAs(member, 5))
+                .as("librdkafka ignores a refusal between the two joins of a rebalance")
+                .isEqualTo(Errors.ILLEGAL_GENERATION);
+
+        member = joinOwning(member.memberId());
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void aMemberThatIgnoresARefusedCommitIsToldByItsHeartbeats() {
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 1)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(heartbeat(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(heartbeat(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+
+        member = join(member.memberId());
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    void rebalancesInWhichItIsNotToldDoNotWearTheRefusalOut() {
+        JoinGroupResponseData member = refusedMember();
+        for (int i = 0; i < 30; i++) {
+            member = joinOwning(member.memberId(), new TopicPartition(TOPIC, partition));
+        }
+
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    }
+
+    @Test
+    void aMemberThatNeverGivesUpItsPartitionsIsNotRefusedForEver() {
+        JoinGroupResponseData member = refusedMember();
+        for (int i = 0; i < 20; i++) {
+            assertThat(heartbeat(member)).isEqualTo(Errors.ILLEGAL_GENERATION);
+            member = joinOwning(member.memberId(), new TopicPartition(TOPIC, partition));
+        }
+
+        assertThat(heartbeat(member)).isEqualTo(Errors.NONE);
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.NONE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "No answer makes it drop its position", withExceptions = AssertionError.class)
+    void aMemberThatNeverGivesUpItsPartitionsGoesBackToo() {
+        JoinGroupResponseData member = refusedMember();
+        for (int i = 0; i < 30 && commitAs(member, 12) != Errors.NONE; i++) {
+            member = joinOwning(member.memberId(), new TopicPartition(TOPIC, partition));
+        }
+
+        assertThat(resumesAt()).isEqualTo(2);
     }
 
     @Test
@@ -259,6 +316,24 @@ class LostOffsetsTest {
         commit(12, -1);
 
         assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    private JoinGroupResponseData refusedMember() {
+        JoinGroupResponseData member = joinOwning("");
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        goOnFromTwoMessages(node);
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        return member;
+    }
+
+    private Errors heartbeat(JoinGroupResponseData member) {
+        HeartbeatResponseData response = node.ask(
+                new HeartbeatRequestData()
+                        .setGroupId(GroupsFixture.GROUP)
+                        .setMemberId(member.memberId())
+                        .setGenerationId(member.generationId()),
+                3);
+        return Errors.forCode(response.errorCode());
     }
 
     private JoinGroupResponseData join(String memberId) {

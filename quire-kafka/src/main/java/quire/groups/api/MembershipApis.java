@@ -96,9 +96,23 @@ public final class MembershipApis {
     /** Even "carry on" is confirmed, since another coordinator may have given the member's partitions away. */
     private CompletableFuture<HeartbeatResponseData> heartbeat(RequestContext context, HeartbeatRequestData request) {
         return coordinator
-                .ask(context.caller(), request.groupId(), turn -> turn.library().heartbeat(caller(context), request))
+                .ask(context.caller(), request.groupId(), turn -> {
+                    var answer = turn.library().heartbeat(caller(context), request);
+                    // Not every client rejoins when a commit is refused, but all do when a heartbeat is.
+                    return turn.remindToRejoin(request.memberId())
+                            ? answer.thenApply(MembershipApis::asIllegalGeneration)
+                            : answer;
+                })
                 .exceptionallyCompose(failure -> answerInstead(Errors.forException(failure), request.groupId())
                         .thenApply(error -> new HeartbeatResponseData().setErrorCode(error.code())));
+    }
+
+    /** A cooperative member would keep its partitions through a mere rebalance. */
+    private static HeartbeatResponseData asIllegalGeneration(HeartbeatResponseData response) {
+        Errors error = Errors.forCode(response.errorCode());
+        return error == Errors.NONE || error == Errors.REBALANCE_IN_PROGRESS
+                ? new HeartbeatResponseData().setErrorCode(Errors.ILLEGAL_GENERATION.code())
+                : response;
     }
 
     private CompletableFuture<Errors> answerInstead(Errors error, String groupId) {

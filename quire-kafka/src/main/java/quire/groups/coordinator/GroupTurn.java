@@ -76,14 +76,16 @@ public final class GroupTurn {
     }
 
     /**
-     * A member that keeps its partitions keeps its positions too, so that counts only if it was sent to rejoin.
+     * A member that keeps its partitions keeps its positions too, so that doesn't count, unless it will never do otherwise.
      *
      * @param losses stands for all that have been accepted so far, and is 0 if none has
      */
     public void noteRejoining(String memberId, long losses) {
         if (losses != 0
                 && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
-                && (shard.lossesAtRefusal.getOrDefault(member, 0L) == losses || !keepsPartitions(member))) {
+                && (!keepsPartitions(member)
+                        || (shard.recalls.get(member) instanceof Recall recall && recall.noteIgnored()))) {
+            shard.recalls.remove(member);
             shard.lossesAtJoining.put(member, losses);
         }
     }
@@ -108,7 +110,18 @@ public final class GroupTurn {
     public boolean sendToRejoin(String memberId, long losses) {
         if (shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
                 && shard.lossesAtJoining.getOrDefault(member, 0L) != losses) {
-            shard.lossesAtRefusal.put(member, losses);
+            shard.recalls.computeIfAbsent(member, _ -> new Recall()).tell();
+            return true;
+        }
+        return false;
+    }
+
+    /** Returns whether it was sent to rejoin and has yet to, and so must be told again. */
+    public boolean remindToRejoin(String memberId) {
+        if (!shard.recalls.isEmpty()
+                && shard.classicMember(groupId, memberId) instanceof ClassicGroupMember member
+                && shard.recalls.get(member) instanceof Recall recall) {
+            recall.tell();
             return true;
         }
         return false;

@@ -52,7 +52,7 @@ final class HostedShard implements GroupWork {
     /** Weak, since the library doesn't say when a member goes. */
     final Map<ClassicGroupMember, Long> lossesAtJoining = new WeakHashMap<>();
 
-    final Map<ClassicGroupMember, Long> lossesAtRefusal = new WeakHashMap<>();
+    final Map<ClassicGroupMember, Recall> recalls = new WeakHashMap<>();
 
     private final Library library;
     private final FairScheduler scheduler;
