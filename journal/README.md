@@ -180,6 +180,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [A deposed leader kept its producers](deposed-leader-keeps-clients.md)
 - [A deposed coordinator told its members to carry on](deposed-coordinator-says-carry-on.md)
 - [A listing of groups left groups out](listing-leaves-groups-out.md)
+- [A listing left groups out after all the nodes had restarted](listing-after-a-whole-restart.md)
 - [Names that held the coordinator](names-that-held-the-coordinator.md)
 - [Consumers on a slow link were cut off](slow-readers-cut-off.md)
 - [A departed producer's writes were thrown away](departed-producers-writes-dropped.md)

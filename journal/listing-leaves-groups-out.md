@@ -46,7 +46,7 @@ The doubt is kept in memory, and a stand-in or old home that restarted within th
 has no answer (`aStandInThatRestarts…`). That costs a question to each lister for each listing in that minute, and refuses only callers whom the lister refuses too.
 
 That leaves a node that told a client of the nodes without a home for which nobody stood in, as when a cluster starts, and then restarts during that client's call (`aNodeThatLeftAHomeOutWhenNobodyStoodIn…`). The home has
-no doubt to share. Giving it one is what had a whole cluster refuse for a minute after every clean restart.
+no doubt to share. Giving it one is what had a whole cluster refuse for a minute after every clean restart. So the node now [keeps its omissions on its disk](listing-after-a-whole-restart.md), and this is left only if they aren't there.
 
 A stand-in can't know whether the home answered just before it stopped, so a group can then be shown twice. Refusing for a minute after every failure would end that. We chose to list.
 

@@ -230,7 +230,19 @@ class GroupListingTest {
         assertRefused();
     }
 
-    /** As when a cluster starts, so the home has no doubt either. */
+    /** As after a restart of the whole cluster, so the home has no doubt. */
+    @Test
+    void aNodeThatFindsOnItsDiskThatItLeftAHomeOutIsInDoubt() {
+        giveShardToOtherNodeLongAgo();
+        groups.restart();
+        groups.omissions().note(GroupsFixture.OTHER_NODE);
+        assertCompleteOrRefused();
+
+        groups.skipped = groups.skipped.plus(ListingShares.CLIENT_TIMEOUT);
+        assertThat(listed()).isEmpty();
+    }
+
+    /** The omission isn't on its disk. The cluster is starting, so the home has no doubt either. */
     @Test
     @ExpectedToFail
     void aNodeThatLeftAHomeOutWhenNobodyStoodInIsStillInDoubtAfterARestart() {

@@ -77,6 +77,7 @@ final class DataFolder {
             return inside != null && inside.length == 0;
         }
         return HARMLESS.contains(name)
+                || OmissionFiles.isName(name)
                 || UsageFiles.NAMES.contains(name)
                 || UsageShare.Id.ofFile(name).isPresent();
     }

@@ -59,6 +59,7 @@ public final class Node implements NodeView {
     private final EngineHost host;
     private final @Nullable Voter voter;
     private final Groups groups;
+    private final OmissionFiles omissionFiles;
     private final KafkaServer kafka;
     private final StallWatch stallWatch = new StallWatch(this::progress);
     private final UsageKeeper usage;
@@ -79,6 +80,7 @@ public final class Node implements NodeView {
         this.host = new EngineHost(config, tls, fuse);
         this.voter = config.isController() ? new Voter(config, tls, host.clusterId(), host, fuse) : null;
         this.groups = Groups.start(host.broker(), config.frontDoor());
+        this.omissionFiles = OmissionFiles.keep(config.data(), groups.omissions());
         // Registering comes last, since other nodes then send clients here.
         this.kafka = KafkaServer.start(
                 kafkaConfig(), host.broker(), this::quorumView, groups.handlers(), groups.omissions(), tls);
@@ -160,6 +162,7 @@ public final class Node implements NodeView {
         await(FAREWELL, _ -> kafka.stats().connections() == 0);
         stallWatch.close();
         kafka.close();
+        omissionFiles.close();
         groups.close();
         http.close();
         usageCopies.close();

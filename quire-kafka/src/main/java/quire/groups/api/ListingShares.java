@@ -25,7 +25,7 @@ import quire.model.Topology;
  * <p>Clients aren't told of a node that is down, so the coordinator then stands in. No node can tell whether a client has
  * heard of the home's return, or of a new home, so for a while both sides are in doubt. So is a node that has itself
  * left the lister out of the nodes that it named, since there may have been no stand-in. A node that has just
- * started has forgotten its own doubts, so it shares the lister's.
+ * started has forgotten its other doubts, so it shares the lister's.
  */
 public final class ListingShares implements Broker.Listener {
     /** How long Kafka's clients go on with one call, unless told otherwise. */

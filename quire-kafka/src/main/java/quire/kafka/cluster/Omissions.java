@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import quire.model.NodeInfo;
 import quire.model.Topology;
@@ -12,6 +13,7 @@ import quire.model.Topology;
 public final class Omissions {
     private final Map<Integer, Long> nanosByNode = new ConcurrentHashMap<>();
     private final LongSupplier nanoClock;
+    private volatile IntConsumer listener = _ -> {};
 
     public Omissions(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
@@ -21,8 +23,22 @@ public final class Omissions {
         if (named.size() < topology.nodes().size()) {
             topology.nodes().values().stream()
                     .filter(node -> named.stream().noneMatch(each -> each.id() == node.id()))
-                    .forEach(node -> nanosByNode.put(node.id(), nanoClock.getAsLong()));
+                    .forEach(node -> note(node.id()));
         }
+    }
+
+    public void note(int node) {
+        nanosByNode.put(node, nanoClock.getAsLong());
+        listener.accept(node);
+    }
+
+    /** It hears of every omission, and must not block. */
+    public void listen(IntConsumer newListener) {
+        listener = newListener;
+    }
+
+    public boolean wasOmittedWithin(int node, Duration time) {
+        return wasOmittedWithin(node, time, nanoClock.getAsLong());
     }
 
     public boolean wasOmittedWithin(int node, Duration time, long beforeNanos) {
