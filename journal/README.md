@@ -165,6 +165,7 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [A replica that an accepted loss gives up is set aside](given-up-replicas-are-set-aside.md)
 - [Partly open: consumers without epochs skip messages after an accepted loss](consumers-without-epochs-after-a-loss.md)
 - [A cooperative member ignored a refusal in mid-rebalance, and skipped messages after an accepted loss](a-refusal-in-mid-rebalance-is-ignored.md)
+- [Commits did not go back when only the loss of moved partitions was accepted](a-loss-of-moved-partitions-left-no-trace.md)
 - [Two old disks wait for the third replica](old-disks-wait.md)
 - [After lost metadata, stale logs don't outvote the complete one](stale-logs-after-lost-metadata.md)
 - [changed-list-of-controllers](changed-list-of-controllers.md): a list with other ids was accepted, and later split the brain

@@ -20,7 +20,7 @@ public final class ClusterState {
     private volatile Set<Integer> retiredNodes = Set.of();
     private Receipts receipts = new Receipts();
     private volatile Lineage lineage = Lineage.EMPTY;
-    private PieceAudit audit = PieceAudit.NONE;
+    private volatile PieceAudit audit = PieceAudit.NONE;
 
     /** Hears of each topic as it changes. */
     public interface Observer {

@@ -36,6 +36,7 @@ import quire.model.Bookmark;
 import quire.model.Change;
 import quire.model.JournalRow;
 import quire.model.Lineage;
+import quire.model.PieceAudit;
 import quire.model.Topic;
 
 /** A group has read five messages, of which two survive an accepted loss. Ten more are written after it. */
@@ -190,6 +191,22 @@ class LostOffsetsTest {
         JoinGroupResponseData member = join("");
         assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
         goOnFromTwoMessages(node);
+
+        assertThat(commitAs(member, 12)).isEqualTo(Errors.ILLEGAL_GENERATION);
+        assertThat(resumesAt()).isEqualTo(2);
+    }
+
+    /** Its journal went back unnoticed, so no row records a loss. */
+    @Test
+    void andIfOnlyTheLossOfMovedPartitionsWasAccepted() {
+        node.broker.finishMove(node.broker.beginMove(topic, partition, journal));
+        JoinGroupResponseData member = join("");
+        assertThat(commitAs(member, 5)).isEqualTo(Errors.NONE);
+        write(node, 2);
+        node.broker.setLeader(journal, InMemoryBroker.NODE);
+        node.broker.change(new Change.PutAudit(PieceAudit.NONE.restartedIn(9)));
+        node.broker.change(new Change.PutAudit(node.broker.cluster().audit().ended()));
+        write(node, 10);
 
         assertThat(commitAs(member, 12)).isEqualTo(Errors.ILLEGAL_GENERATION);
         assertThat(resumesAt()).isEqualTo(2);

@@ -217,6 +217,10 @@ public final class SimulatedCluster {
         return consensus.committed().audit().isUnderWay();
     }
 
+    public boolean hasEndedAnAudit() {
+        return consensus.committed().audit().endedId() != 0;
+    }
+
     /** How many commits the controllers have made. */
     public int deletedNames() {
         return consensus.committed().catalog().deletedNames();

@@ -139,7 +139,7 @@ public final class PieceAuditor {
         hasNews = allSound || !routesFound.isEmpty();
         if (allSound) {
             LOG.info("All {} moved partitions are in order after the accepted loss", sound.size());
-            pending.add(new Change.PutAudit(PieceAudit.NONE));
+            pending.add(new Change.PutAudit(state.audit().ended()));
         }
     }
 

@@ -50,9 +50,10 @@ final class LossMarks {
         return epochOf(stored) > 0 && epochOf(stored) < safeEpoch;
     }
 
-    /** It changes with every loss that is accepted, in a journal or of metadata. */
+    /** It changes with every loss that is accepted, in a journal, of metadata or of moved partitions. */
     static long ofAll(ClusterState cluster) {
         return cluster.lineage().era().number()
+                + cluster.audit().latestId()
                 + cluster.topology().journals().stream()
                         .mapToLong(JournalRow::lossEpoch)
                         .sum();

@@ -315,6 +315,7 @@ class LostPiecesTest extends LossStory {
         settle();
 
         assertThat(orders.consumeAll()).containsExactly("2");
+        assertThat(cluster.hasEndedAnAudit()).as("groups go by this").isTrue();
     }
 
     @Test
