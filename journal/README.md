@@ -264,3 +264,4 @@ stood when it was written; [docs/](../docs/architecture.md) tells how they stand
 - [producer-ids-without-a-quorum](producer-ids-without-a-quorum.md): a node had a thousand ids for a whole outage, and any tenant could take them
 - [batches-that-come-after-the-sweep](batches-that-come-after-the-sweep.md): a follower that was behind kept a deleted topic on its disk
 - [refused-for-an-archive](refused-for-an-archive.md): forgotten producers used up a quota that showed as empty
+- [a-producer-that-returns-to-many-partitions](a-producer-that-returns-to-many-partitions.md): needless refusals made kafkajs duplicate

@@ -87,8 +87,14 @@ public final class Sequencer {
             return judgeIfNotNext(partitionId, batch, history, sender) instanceof Verdict verdict ? verdict : fresh;
         }
         Partition partition = committed.partition(partitionId);
-        if (partition != null && judgeIfForgotten(batch, partition, sender) instanceof Verdict verdict) {
-            return verdict;
+        if (partition != null
+                && sender.recalled() instanceof Recalled recalled
+                && recalled.row() instanceof Handoff.Producer row) {
+            ProducerHistory archived = ProducerHistory.handedOff(row, 0, 0);
+            return judgeIfNotNext(partitionId, batch, archived, sender) instanceof Verdict verdict ? verdict : fresh;
+        }
+        if (partition != null && searchCalledFor(batch, partition, sender) instanceof Verdict search) {
+            return search;
         }
         boolean mayStartAnywhere =
                 producerId < firstNewProducerId || (partition != null && partition.mayHaveForgotten(producerId));
@@ -110,13 +116,6 @@ public final class Sequencer {
         return sender.reusesSequences()
                 ? history.hasReached(batch)
                 : Batches.baseSequence(batch) == history.nextSequence();
-    }
-
-    /** Null if no archive says that the batch is old, or leaves a gap. */
-    private @Nullable Verdict judgeIfForgotten(byte[] batch, Partition partition, Sender sender) {
-        return sender.recalled() instanceof Recalled recalled && recalled.row() instanceof Handoff.Producer row
-                ? judgeIfNotNext(partition.id(), batch, ProducerHistory.handedOff(row, 0, 0), sender)
-                : searchCalledFor(batch, partition, sender);
     }
 
     private @Nullable MayBeForgotten searchCalledFor(byte[] batch, Partition partition, Sender sender) {

@@ -24,7 +24,9 @@ final class LogSearches {
     /** A batch of 70 bytes can take megabytes of reading, so each tenant has only so many of these. */
     private static final int RUNNING = 16;
 
+    /** Of those that are resting. The ones in line need no limit, since each has a write, and the front end bounds those. */
     private static final int KEPT = 512;
+
     private static final int WRITES_PER_SEARCH = 16;
 
     private static final int WAIT_TICKS = 3 * Ticks.PER_SECOND;
@@ -63,9 +65,15 @@ final class LogSearches {
 
     private static final class Share {
         final Map<Key, Job> jobs = new LinkedHashMap<>();
-        final ArrayDeque<Runnable> line = new ArrayDeque<>();
+        final ArrayDeque<Turn> line = new ArrayDeque<>();
         int running;
+
+        int resting() {
+            return jobs.size() - line.size() - running;
+        }
     }
+
+    private record Turn(Key key, Job job, Consumer<ProducedBatch> afterLeg) {}
 
     private final Map<String, Share> byTenant = new LinkedHashMap<>();
     private final LedJournal led;
@@ -103,39 +111,49 @@ final class LogSearches {
     <S extends Search> void await(
             ProducedBatch write, Key key, Class<S> kind, Supplier<S> newSearch, BiConsumer<ProducedBatch, S> afterLeg) {
         Share share = byTenant.computeIfAbsent(write.topic().tenant(), _ -> new Share());
-        Job job = share.jobs.computeIfAbsent(key, _ -> new Job(newSearch.get()));
-        if (share.jobs.size() > KEPT && !makeRoom(share, job)) {
-            share.jobs.remove(key);
+        if (!share.jobs.containsKey(key) && !makeRoom(share)) {
             write.refuse(Outcome.TIMED_OUT, telemetry);
-        } else if (job.waiting.size() == WRITES_PER_SEARCH) {
+            return;
+        }
+        Job job = share.jobs.computeIfAbsent(key, _ -> new Job(newSearch.get()));
+        if (job.waiting.size() == WRITES_PER_SEARCH) {
             write.refuse(Outcome.TIMED_OUT, telemetry);
         } else {
             job.askedAtTick = job.waiting.isEmpty() ? tick : job.askedAtTick;
             job.waiting.add(write);
             if (!job.isBusy) {
                 job.isBusy = true;
-                share.line.add(() -> run(share, job, searched -> afterLeg.accept(searched, kind.cast(job.search))));
+                share.line.add(new Turn(key, job, searched -> afterLeg.accept(searched, kind.cast(job.search))));
                 startNext(share);
             }
         }
     }
 
     /** One that is unfinished stays, or it might never finish. */
-    private static boolean makeRoom(Share share, Job newcomer) {
-        return share.jobs.values().removeIf(job -> job != newcomer && !job.isBusy && job.search.isFinished());
+    private static boolean makeRoom(Share share) {
+        return share.resting() < KEPT || share.jobs.values().removeIf(job -> !job.isBusy && job.search.isFinished());
     }
 
-    private static void startNext(Share share) {
+    /** One that has read nothing has nothing to go on from. */
+    private static void leaveLine(Share share, Turn turn) {
+        turn.job().isBusy = false;
+        if (turn.job().search.bytesRead() == 0) {
+            share.jobs.remove(turn.key(), turn.job());
+        }
+    }
+
+    private void startNext(Share share) {
         while (share.running < RUNNING && !share.line.isEmpty()) {
-            share.line.remove().run();
+            Turn turn = share.line.remove();
+            if (turn.job().waiting.isEmpty()) {
+                leaveLine(share, turn);
+            } else {
+                run(share, turn.job(), turn.afterLeg());
+            }
         }
     }
 
     private void run(Share share, Job job, Consumer<ProducedBatch> afterLeg) {
-        if (job.waiting.isEmpty()) {
-            job.isBusy = false;
-            return;
-        }
         share.running++;
         job.search
                 .runLeg(led, engine)
@@ -177,6 +195,9 @@ final class LogSearches {
                         refuseWaiting(job, Outcome.TIMED_OUT);
                         onTimeout.run();
                     });
+            share.line.stream().filter(turn -> turn.job().waiting.isEmpty()).forEach(turn -> leaveLine(share, turn));
+            share.line.removeIf(turn -> turn.job().waiting.isEmpty());
+            makeRoom(share);
             share.jobs.values().removeIf(job -> !job.isBusy && tick - job.askedAtTick > IDLE_TICKS);
         }
         byTenant.values().removeIf(share -> share.jobs.isEmpty() && share.running == 0);

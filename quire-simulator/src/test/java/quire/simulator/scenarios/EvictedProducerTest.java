@@ -37,7 +37,7 @@ class EvictedProducerTest {
         for (int sequence = 0; sequence < 8; sequence++) {
             assertThat(orders.produce(batch(sequence)).awaitAcknowledged()).isEqualTo(sequence);
         }
-        orders.produceTwice(batch(8)).awaitAcknowledged();
+        orders.produce(batch(8)).awaitAcknowledged();
     }
 
     @Test
@@ -75,7 +75,7 @@ class EvictedProducerTest {
         pushOut();
         long first = orders.produce(batch(0)).awaitAcknowledged();
         write(1, 3);
-        orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
+        orders.produce(Content.idempotent("back", 3, 1)).awaitAcknowledged();
         pushOut(100);
         cluster.await(orders.trimVia(orders.leader(), first + 2));
 
@@ -132,7 +132,7 @@ class EvictedProducerTest {
 
         assertThat(orders.produce(batch(1)).awaitAcknowledged()).isEqualTo(1);
         assertThat(orders.produce(batch(2)).awaitAcknowledged()).isEqualTo(2);
-        assertThat(orders.produceTwice(batch(3)).awaitAcknowledged()).isEqualTo(3);
+        assertThat(orders.produce(batch(3)).awaitAcknowledged()).isEqualTo(3);
     }
 
     /** Only an archive tells this from the retry of a deleted batch. */
@@ -183,7 +183,7 @@ class EvictedProducerTest {
         long first = orders.produceTwice(batch(5)).awaitAcknowledged();
         write(6, 7);
         orders.produce(Content.idempotent("long", 27, 9)).awaitAcknowledged();
-        orders.produceTwice(Content.idempotent("back", 3, 1)).awaitAcknowledged();
+        orders.produce(Content.idempotent("back", 3, 1)).awaitAcknowledged();
         pushOut(100);
         cluster.await(orders.trimVia(orders.leader(), first + 1));
         return first;
@@ -310,7 +310,7 @@ class EvictedProducerTest {
         for (int sequence = 0; sequence < 3; sequence++) {
             assertThat(orders.produce(batch(sequence)).awaitAcknowledged()).isEqualTo(sequence);
         }
-        assertThat(orders.produceTwice(batch(3)).awaitAcknowledged()).isEqualTo(3);
+        assertThat(orders.produce(batch(3)).awaitAcknowledged()).isEqualTo(3);
     }
 
     @Test

@@ -54,7 +54,7 @@ class ProducerArchiveTest {
     @Test
     void aProducerThatWritesAgainStillHasItsEarlierBatchesConfirmed() {
         writeAndLeaveNoTrace(8);
-        orders.produceTwice(batch(8)).awaitAcknowledged();
+        orders.produce(batch(8)).awaitAcknowledged();
         cluster.nodes().forEach(SimulatedNode::kill);
         cluster.healAndSettle();
 
@@ -109,6 +109,19 @@ class ProducerArchiveTest {
         orders.moveTo((orders.journal() + 1) % 3);
 
         assertThat(orders.produce(batch(0)).awaitAcknowledged()).isZero();
+    }
+
+    /** Any refusal would have kafkajs send stored messages again. */
+    @Test
+    void aProducerThatReturnsToManyPartitionsAtOnceIsRefusedByNone() {
+        List<SimulatedPartition> wide = cluster.createTopic("shop.wide", 2400, Map.of());
+        wide.stream().map(partition -> partition.produce(batch(0))).toList().forEach(Attempt::awaitAcknowledged);
+        cluster.runFor(ofSeconds(2));
+
+        List<Attempt> next =
+                wide.stream().map(partition -> partition.produce(batch(1))).toList();
+
+        assertThat(next).map(Attempt::awaitOutcome).containsOnly(Outcome.OK);
     }
 
     @Test
